@@ -32,6 +32,45 @@ Twelve periodic loops, the scrub and the dispatcher were methods of one `term`, 
   the garbage collector.
 - **`held` is `soft-deleted` in these packages.** The documented term, the stored `returns-held` and the CBOR key `IsOutputHeld` stay.
 
+## The metastore
+
+`metadata/metastore` had 8,300 lines and over 30 importers. The planner does no I/O, but depended on 18 packages of etcd to name a segment.
+
+| package | lines without tests | imports etcd |
+|---|---|---|
+| `packmeta`, and `internal/frame`, which it shares with the change log | 720, 140 | no |
+| `clusterview` | 790 | no |
+| `metaapi` | 50 | no |
+| `metastore/internal/schema` | 380 | yes |
+| `metastore/internal/etcdclient` | 950 | yes |
+| `metastore/recovery` | 570 | yes |
+| `metastore` | 4,740 | yes |
+
+Eleven former importers no longer depend on etcd, among them the planner and the catalog. `test/architecture` lists them, and the five
+packages that may import etcd. The packages are not called `entry` and `view`, because local variables have those names throughout.
+
+- **`recovery` is below `metastore`.** Above it, `Client` would have to export its etcd connection. So `Client.Recovery` is a field,
+  and what needs a typed store stays in `metastore`: `RecoverTenant` moved to `TenantStore`, and `SwapLogState` needs the controller's term.
+- **The stores do not embed the etcd client.** Its methods are exported now, and embedding would let every role run any transaction. Only
+  `ReadRevision` and `Close` are passed on. The admin API had converted a `TenantStore` to the recovery store, and now receives one.
+- **Halting is in `etcdclient`,** because a watch must halt a store that it finds rolled back before it delivers another event.
+- **`clusterview.Builder`** changes the view's private trees, and `metastore` decodes etcd's keys into calls of it.
+- **The watcher, its cache and the exchange between peers stay in `metastore`.** They share the cluster binding and the end of cluster
+  version 1 with registration and the election, and their users need etcd anyway. A package of their own would export that state.
+- **`Client` keeps its other seven stores,** which share the state of the node's registration and of tenant space.
+
+Stored values and messages have no Go type names, and no member was renamed. The one visible difference is the package name in the text
+that `encoding/json` produces for a corrupt value of the wrong JSON type.
+
+Three alternating runs on four cores of a busy machine. The allocation counts are equal, within 2 of 2,105 for `ConfirmClaims`.
+
+| benchmark | before | after |
+|---|---|---|
+| `ViewGetKey` | 266 to 337 ns | 280 to 345 ns |
+| `ViewUpdate/tenant` | 8.6 to 9.5 µs | 7.3 to 9.8 µs |
+| `ViewUpdate/partition` | 45 to 59 µs | 41 to 61 µs |
+| `ConfirmClaims` | 675 to 768 µs | 562 to 734 µs |
+
 ## The engine
 
 `query/exec` was one package of 42 source files. It is now `vector`, `codec`, `scan`, `sort` and `aggregate` under the executor.

@@ -51,7 +51,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			Metastore:     m.metastore,
 			Views:         m.views,
 			Peers:         m.peers,
-			SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, RequiresLog: true, Recovery: m.metastore.RecoveryStore}.Sync,
+			SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, RequiresLog: true, Recovery: m.metastore.Recovery}.Sync,
 			Queue:         m.queue,
 			Objects:       store,
 			Catalog:       catalogclient.NewClient(m.RPC, m.views.GetView),

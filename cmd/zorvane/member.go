@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -84,7 +85,7 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 		}
 		queueClient := queueclient.New(n.RPC, topology.New(views))
 		defer queueClient.Close()
-		metastore.RegisterZoneTraffic(n, views)
+		clusterview.RegisterZoneTraffic(n, views)
 		err = run(member{Node: n, metastore: client, views: views, peers: views.ServePeers(n), queue: queueClient})
 		if ctx.Err() != nil && role != queue.Role {
 			if err := client.MarkNodeStopped(ctx, n); err != nil {

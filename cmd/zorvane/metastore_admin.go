@@ -16,7 +16,9 @@ import (
 	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/verify"
@@ -75,7 +77,7 @@ func (c *metastoreBackupCommand) Run(ctx context.Context) error {
 		if err := (backup.RollbackDetector{Metastore: client, Store: store, Logger: slog.Default()}).CheckStore(ctx); err != nil {
 			return err
 		}
-		name, err := backup.Create(ctx, client.RecoveryStore, store, os.TempDir())
+		name, err := backup.Create(ctx, client.Recovery, store, os.TempDir())
 		if err == nil {
 			fmt.Println(name)
 		}
@@ -133,7 +135,7 @@ func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *meta
 	}
 	if errors.Is(err, errNoController) {
 		fmt.Fprintln(os.Stderr, err)
-	} else if err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
+	} else if err != nil && !errors.Is(err, recovery.ErrBackupsDisabled) {
 		return fmt.Errorf("the change is in force, but a restore could undo it; repeat the command: %w", err)
 	}
 	return nil
@@ -150,13 +152,13 @@ func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, client *metasto
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		if _, err := views.WaitUntil(ctx, func(view *metastore.View) bool {
-			return view.Controller == "" && !slices.ContainsFunc(view.ListNodes(catalogclient.Role), func(n metastore.Node) bool { return n.IsLive })
+		if _, err := views.WaitUntil(ctx, func(view *clusterview.View) bool {
+			return view.Controller == "" && !slices.ContainsFunc(view.ListNodes(catalogclient.Role), func(n clusterview.Node) bool { return n.IsLive })
 		}); err == nil {
 			cancel(errNoController)
 		}
 	}()
-	err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.RecoveryStore}.Sync(ctx)
+	err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.Recovery}.Sync(ctx)
 	if err != nil && errors.Is(context.Cause(ctx), errNoController) {
 		return errNoController
 	}
@@ -167,11 +169,11 @@ type metastoreSuspendGCCommand struct{ metastoreAccessFlags }
 
 func (c *metastoreSuspendGCCommand) Run(ctx context.Context) error {
 	return c.useClient(func(client *metastore.Client) error {
-		if err := client.SetGarbageCollectionSuspended(ctx, true); err != nil {
+		if err := client.Recovery.SetGarbageCollectionSuspended(ctx, true); err != nil {
 			return err
 		}
 		// The change log takes nothing from a halted store, or before a restore is finished.
-		status, err := client.ReadLogStatus(ctx)
+		status, err := client.Recovery.ReadLogStatus(ctx)
 		if err = cmp.Or(err, status.Suspension); err != nil {
 			return fmt.Errorf("the suspension is in force, but a restore could undo it; repeat the command after any finish-restore, before the catalogs start: %w", err)
 		}
@@ -204,5 +206,5 @@ func (c *metastoreResumeGCCommand) resumeCollection(ctx context.Context, client 
 				"list them with zorvane verify, copy those you need, and pass --accept-data-loss", len(orphans), orphans[0])
 		}
 	}
-	return client.SetGarbageCollectionSuspended(ctx, false)
+	return client.Recovery.SetGarbageCollectionSuspended(ctx, false)
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -28,12 +32,12 @@ func TestResumeGCRequiresFlagWhileOrphansExist(t *testing.T) {
 		require.Equal(t, expected, view.IsGarbageCollectionSuspended)
 	}
 	var command metastoreResumeGCCommand
-	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
+	require.NoError(t, client.Recovery.SetGarbageCollectionSuspended(ctx, true))
 	require.NoError(t, command.resumeCollection(ctx, client, store))
 	requireSuspended(false)
 
-	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
-	_, err := store.Put(ctx, metastore.PackObjectPrefix+"0000000000000000-0000000000000001", []byte("events"))
+	require.NoError(t, client.Recovery.SetGarbageCollectionSuspended(ctx, true))
+	_, err := store.Put(ctx, packmeta.PackObjectPrefix+"0000000000000000-0000000000000001", []byte("events"))
 	require.NoError(t, err)
 	require.ErrorContains(t, command.resumeCollection(ctx, client, store), "delete 1 unreferenced packs")
 	requireSuspended(true)
@@ -68,9 +72,9 @@ func TestSuspensionIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
 	var command metastoreSuspendGCCommand
 	command.Secret, command.Config = nodetest.Secret, config
 	require.NoError(t, command.Run(t.Context()))
-	view, err := views.WaitUntil(t.Context(), func(view *metastore.View) bool { return view.IsGarbageCollectionSuspended })
+	view, err := views.WaitUntil(t.Context(), func(view *clusterview.View) bool { return view.IsGarbageCollectionSuspended })
 	require.NoError(t, err)
-	isBackedUp, err := client.IsRevisionBackedUp(t.Context(), view.Revision)
+	isBackedUp, err := client.Recovery.IsRevisionBackedUp(t.Context(), view.Revision)
 	require.NoError(t, err)
 	require.True(t, isBackedUp)
 }
@@ -79,14 +83,14 @@ func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	client, config := startController(t)
-	require.NoError(t, client.RecordLoss(ctx, metastore.Loss{Partition: 1}))
+	require.NoError(t, client.RecordLoss(ctx, clusterview.Loss{Partition: 1}))
 
 	var command metastoreAcknowledgeLossesCommand
 	command.Secret, command.Config = nodetest.Secret, config
 	require.NoError(t, command.Run(ctx))
 	revision, err := client.GetLossRevision(ctx)
 	require.NoError(t, err)
-	isBackedUp, err := client.IsRevisionBackedUp(ctx, revision)
+	isBackedUp, err := client.Recovery.IsRevisionBackedUp(ctx, revision)
 	require.NoError(t, err)
 	require.True(t, isBackedUp)
 }
@@ -95,11 +99,11 @@ func TestSuspendGCFailsWhileTheChangeLogIsSuspended(t *testing.T) {
 	t.Parallel()
 	ctx, config := t.Context(), metastoretest.StartServer(t)
 	client := metastoretest.Connect(t, config)
-	require.NoError(t, client.HaltOnLogEvidence(ctx, metastore.LogStatus{}, "the change log is ahead of the store"))
+	require.NoError(t, client.Recovery.HaltOnLogEvidence(ctx, recovery.LogStatus{}, "the change log is ahead of the store"))
 
 	var command metastoreSuspendGCCommand
 	command.Secret, command.Config = nodetest.Secret, config
-	require.ErrorIs(t, command.Run(ctx), metastore.ErrRolledBack)
+	require.ErrorIs(t, command.Run(ctx), metaapi.ErrRolledBack)
 }
 
 func TestWaitForChangeLogEndsOnceNoCatalogIsLive(t *testing.T) {
@@ -109,11 +113,11 @@ func TestWaitForChangeLogEndsOnceNoCatalogIsLive(t *testing.T) {
 	registration := client.Register(controller)
 	leadership, err := client.Campaign(ctx, controller.Name)
 	require.NoError(t, err)
-	require.NoError(t, leadership.SwapLogState(ctx, metastore.LogStatus{}, metastore.LogState{ID: "log"}))
+	require.NoError(t, leadership.SwapLogState(ctx, recovery.LogStatus{}, recovery.LogState{ID: "log"}))
 	rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog").Handle(controller.Mux, func(context.Context, *struct{}) (*struct{}, error) {
 		leadership.Resign()
 		registration.Close()
-		return nil, metastore.ErrNotController
+		return nil, metaapi.ErrNotController
 	})
 
 	var command metastoreSuspendGCCommand

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -36,7 +37,7 @@ func (c *metastoreCreditDowntimeCommand) Run(ctx context.Context) error {
 		if _, err := views.Refresh(ctx); err != nil {
 			return err
 		}
-		return metastore.CallController(ctx, views.GetView, func(ctx context.Context, url string) error {
+		return clusterview.CallController(ctx, views.GetView, func(ctx context.Context, url string) error {
 			credit, err := catalogclient.CreditDowntime.Call(ctx, rpc.NewClient(credentials), url, &c.Downtime)
 			if err == nil {
 				fmt.Printf("the events from before the downtime are now up to %v older\n", credit.Round(time.Second))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/controller/partitions"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
@@ -46,7 +47,7 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 	if err := errors.Join(copyDatabase(store, file), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	location := metastore.LogLocation{
+	location := clusterview.LogLocation{
 		Endpoints: strings.Join(f.Objects.Endpoints, ","), Bucket: f.Objects.Bucket, Region: f.Objects.Region, CopyCount: f.Objects.Copies,
 	}
 	result, err := server.ReplayLog(ctx, path, location, backup.Replayer{Store: store, StopsAtGap: f.StopAtGap})
@@ -107,7 +108,7 @@ func (*metastoreFinishRestoreCommand) BeforeResolve(parser *kong.Context) error 
 }
 
 // openLogStore opens the bucket that the flags name, or else that of location.
-func (c *metastoreFinishRestoreCommand) openLogStore(location metastore.LogLocation) (*objstore.Store, error) {
+func (c *metastoreFinishRestoreCommand) openLogStore(location clusterview.LogLocation) (*objstore.Store, error) {
 	flags := c.Objects
 	if len(flags.Endpoints) == 0 {
 		if location.Endpoints == "" {

@@ -82,7 +82,7 @@ func (c *verifyCommand) verifyStores(ctx context.Context, client *metastore.Clie
 		return err
 	}
 	report.Problems = append(report.Problems, problems...)
-	if err := backup.CheckCopies(ctx, client.RecoveryStore, store); err != nil {
+	if err := backup.CheckCopies(ctx, client.Recovery, store); err != nil {
 		report.Problems = append(report.Problems, verify.Problem{Kind: verify.KindUnderReplicated, Object: objstore.BackupPrefix, Detail: err.Error()})
 	}
 	if c.JSON {

@@ -19,7 +19,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -53,11 +53,11 @@ func formatPartName(name string, index int64) string {
 
 // Create takes a backup and returns its name. The snapshot passes through a file in temporaryDirectory, so that a slow
 // upload does not hold a read transaction open on a member. With an error, a name is that of a backup that will never be complete.
-func Create(ctx context.Context, client metastore.RecoveryStore, store *objstore.Store, temporaryDirectory string) (string, error) {
+func Create(ctx context.Context, client recovery.Store, store *objstore.Store, temporaryDirectory string) (string, error) {
 	return createWithPartSize(ctx, client, store, temporaryDirectory, defaultPartSize, false)
 }
 
-func createWithPartSize(ctx context.Context, client metastore.RecoveryStore, store *objstore.Store, temporaryDirectory string, partSize int64, isScheduled bool) (string, error) {
+func createWithPartSize(ctx context.Context, client recovery.Store, store *objstore.Store, temporaryDirectory string, partSize int64, isScheduled bool) (string, error) {
 	file, err := os.CreateTemp(temporaryDirectory, "backup-")
 	if err != nil {
 		return "", err
@@ -68,7 +68,7 @@ func createWithPartSize(ctx context.Context, client metastore.RecoveryStore, sto
 	}
 	startTime := clock.Now().UTC()
 	name := fmt.Sprintf("%s-%08x", startTime.Format("20060102T150405Z"), rand.Uint32())
-	if err := client.BeginBackup(ctx, metastore.Backup{Name: name, Time: startTime, IsScheduled: isScheduled}); err != nil {
+	if err := client.BeginBackup(ctx, recovery.Backup{Name: name, Time: startTime, IsScheduled: isScheduled}); err != nil {
 		return "", fmt.Errorf("begin backup %s: %w", name, err)
 	}
 	hash := sha256.New()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -19,14 +19,14 @@ func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
 	ctx, client := t.Context(), metastoretest.Start(t)
 	store, _ := objstoretest.NewStore(3)
 	const partSize = 5000
-	name, err := createWithPartSize(ctx, client.RecoveryStore, store, t.TempDir(), partSize, false)
+	name, err := createWithPartSize(ctx, client.Recovery, store, t.TempDir(), partSize, false)
 	require.NoError(t, err)
 
 	var snapshot bytes.Buffer
 	require.NoError(t, Download(ctx, store, name, &snapshot))
 	require.Greater(t, snapshot.Len(), 2*partSize)
 	require.Contains(t, snapshot.String(), name, "the record precedes the snapshot")
-	backups, err := client.ListBackups(ctx)
+	backups, err := client.Recovery.ListBackups(ctx)
 	require.NoError(t, err)
 	require.Len(t, backups, 1)
 	require.Greater(t, backups[0].EndRevision, backups[0].StartRevision)
@@ -45,7 +45,7 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	require.NoError(t, err)
 	requireCounts := func(recordCount, objectCount int) {
 		t.Helper()
-		records, err := client.ListBackups(ctx)
+		records, err := client.Recovery.ListBackups(ctx)
 		require.NoError(t, err)
 		require.Len(t, records, recordCount)
 		names, err := List(ctx, store)
@@ -53,14 +53,14 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 		require.Len(t, names, objectCount)
 		require.Contains(t, names, records[len(records)-1].Name)
 	}
-	require.NoError(t, client.BeginBackup(ctx, metastore.Backup{Name: "abandoned", Time: time.Now()}))
-	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
+	require.NoError(t, client.Recovery.BeginBackup(ctx, recovery.Backup{Name: "abandoned", Time: time.Now()}))
+	require.NoError(t, client.Recovery.SetGarbageCollectionSuspended(ctx, true))
 	for range 3 {
 		require.NoError(t, scheduler.maintainBackups(ctx, leadership))
 	}
 	requireCounts(4, 3)
 
-	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, false))
+	require.NoError(t, client.Recovery.SetGarbageCollectionSuspended(ctx, false))
 	scheduler.BackupInterval = time.Hour
 	require.NoError(t, scheduler.maintainBackups(ctx, leadership))
 	requireCounts(2, 2)

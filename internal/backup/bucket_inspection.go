@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -15,7 +17,7 @@ var ErrGenerationInUse = errors.New("another restore was finished since this fil
 	"create a new file with download-backup, or with update-database from this one, and restore that")
 
 // inspectHistory compares the restored store with the markers and the change log. own is the history that the restore begins.
-func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own history, restore metastore.Restore) error {
+func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own history, restore clusterview.Restore) error {
 	markers, err := listMarkers(ctx, f.Store, own.storageID, nil)
 	if err != nil {
 		return err
@@ -59,7 +61,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if err != nil {
 		return err
 	}
-	packs, err := listObjectNames(ctx, f.Store, metastore.PackObjectPrefix)
+	packs, err := listObjectNames(ctx, f.Store, packmeta.PackObjectPrefix)
 	if err != nil {
 		return err
 	}
@@ -70,12 +72,12 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 			missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
 		}
 	}
-	if missing, err = findLostObjects(ctx, f.Store, metastore.PackObjectPrefix, missing); len(missing) == 0 {
+	if missing, err = findLostObjects(ctx, f.Store, packmeta.PackObjectPrefix, missing); len(missing) == 0 {
 		return err
 	}
 	isOwner := false
 	for _, location := range f.Store.Locations() {
-		if _, err = f.Store.Stat(ctx, location, metastore.OwnerPrefix+storageID); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		if _, err = f.Store.Stat(ctx, location, metaapi.OwnerPrefix+storageID); err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return err
 		}
 		isOwner = isOwner || err == nil
@@ -84,7 +86,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
 		found.hasLostCommits = true
 		for _, object := range missing {
-			found.deletedPacks = append(found.deletedPacks, metastore.ReplacedObject{Object: object, AddedRevision: addedRevisions[object]})
+			found.deletedPacks = append(found.deletedPacks, packmeta.ReplacedObject{Object: object, AddedRevision: addedRevisions[object]})
 		}
 	}
 	return nil

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -18,25 +20,25 @@ type Client struct {
 	SyncInterval time.Duration
 	// RequiresLog makes a Sync fail if backups are disabled. It reads that from Recovery first, which needs no controller or bucket.
 	RequiresLog bool
-	Recovery    metastore.RecoveryStore
+	Recovery    recovery.Store
 }
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
 func (c Client) Sync(ctx context.Context) error {
-	request := &syncRequest{Interval: c.SyncInterval, Generation: metastore.GetRestoreGeneration(c.Views.GetView().Revision)}
+	request := &syncRequest{Interval: c.SyncInterval, Generation: clusterview.GetRestoreGeneration(c.Views.GetView().Revision)}
 	for backoff := (retry.Backoff{}); ; {
 		if c.RequiresLog {
 			if log, err := c.Recovery.ReadLogStatus(ctx); err == nil && log.Suspension == nil && (log.ID == "" || log.ConfirmedStopRevision != 0) {
-				return metastore.ErrBackupsDisabled
+				return recovery.ErrBackupsDisabled
 			}
 		}
 		var response *syncResponse
-		err := metastore.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) (err error) {
+		err := clusterview.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) (err error) {
 			response, err = syncProcedure.Call(ctx, c.RPC, url, request)
 			return err
 		})
 		if err == nil && c.RequiresLog && !response.IsLogged {
-			return metastore.ErrBackupsDisabled
+			return recovery.ErrBackupsDisabled
 		}
 		if err == nil {
 			return nil

@@ -13,7 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -25,7 +26,7 @@ var errLostCopies = errors.New("the newest backup or its change log lacks intact
 
 // CheckCopies reads every copy of the newest backup and of the log after it, and returns an error if one is missing or corrupt.
 // It returns nil if there is no such backup: nothing relies on one then.
-func CheckCopies(ctx context.Context, client metastore.RecoveryStore, store *objstore.Store) error {
+func CheckCopies(ctx context.Context, client recovery.Store, store *objstore.Store) error {
 	var checkedName string
 	var checkErr error
 	for { // A backup is pruned once there is a newer one.
@@ -54,34 +55,34 @@ func CheckCopies(ctx context.Context, client metastore.RecoveryStore, store *obj
 }
 
 // findBaseBackup returns the newest of backups that log continues.
-func findBaseBackup(backups []metastore.Backup, log metastore.LogState) (metastore.Backup, bool) {
+func findBaseBackup(backups []recovery.Backup, log recovery.LogState) (recovery.Backup, bool) {
 	for _, b := range slices.Backward(backups) {
 		if b.IsContinuedBy(log) {
 			return b, true
 		}
 	}
-	return metastore.Backup{}, false
+	return recovery.Backup{}, false
 }
 
 // findNewestBackup returns the newest complete one of backups. It skips the record of a pruned backup that a restore has brought back.
-func findNewestBackup(ctx context.Context, store *objstore.Store, backups []metastore.Backup, storeRevision int64) (metastore.Backup, bool, error) {
+func findNewestBackup(ctx context.Context, store *objstore.Store, backups []recovery.Backup, storeRevision int64) (recovery.Backup, bool, error) {
 	for _, b := range slices.Backward(backups) {
 		if !b.IsComplete {
 			continue
-		} else if !metastore.IsRestoredBetween(b.StartRevision, storeRevision) {
+		} else if !clusterview.IsRestoredBetween(b.StartRevision, storeRevision) {
 			return b, true, nil
 		}
 		if stored, err := List(ctx, store); err != nil || slices.Contains(stored, b.Name) {
 			return b, err == nil, err
 		}
 	}
-	return metastore.Backup{}, false, nil
+	return recovery.Backup{}, false, nil
 }
 
 // copyListing has the reachable copies of the objects that a restore from one backup needs.
 type copyListing struct {
-	backup         metastore.Backup
-	log            metastore.LogState
+	backup         recovery.Backup
+	log            recovery.LogState
 	reachableCount int
 	// sizes has the size of each copy, by object and location.
 	sizes map[string]map[string]int64
@@ -90,7 +91,7 @@ type copyListing struct {
 	logObjects    []logObject
 }
 
-func listCopies(ctx context.Context, store *objstore.Store, b metastore.Backup, log metastore.LogState) *copyListing {
+func listCopies(ctx context.Context, store *objstore.Store, b recovery.Backup, log recovery.LogState) *copyListing {
 	l := &copyListing{backup: b, log: log, sizes: map[string]map[string]int64{}, snapshotNames: []string{objectPrefix + b.Name + manifestSuffix, formatPartName(b.Name, 0)}}
 	addCopy := func(name, location string, size int64) {
 		if l.sizes[name] == nil {
@@ -171,7 +172,7 @@ func (l *copyListing) compareContents(ctx context.Context, store *objstore.Store
 					return err
 				}
 				if strings.HasPrefix(name, formatLogPrefix(l.log.ID)) {
-					if _, err := metastore.DecodeChanges(contents); err != nil {
+					if _, err := recovery.DecodeChanges(contents); err != nil {
 						return fmt.Errorf("decode object %s at location %s: %w", name, location, err)
 					}
 				}

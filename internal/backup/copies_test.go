@@ -15,7 +15,7 @@ import (
 
 func TestDownloadAvoidsALocationWithCorruptCopies(t *testing.T) {
 	store, backends := objstoretest.NewStore(3)
-	name, err := createWithPartSize(t.Context(), metastoretest.Start(t).RecoveryStore, store, t.TempDir(), 5000, false)
+	name, err := createWithPartSize(t.Context(), metastoretest.Start(t).Recovery, store, t.TempDir(), 5000, false)
 	require.NoError(t, err)
 	var expected bytes.Buffer
 	require.NoError(t, Download(t.Context(), store, name, &expected))
@@ -36,13 +36,13 @@ func TestCheckCopiesFindsLostAndCorruptCopies(t *testing.T) {
 	require.NoError(t, l.flush(ctx))
 	logObjects := l.listObjects()
 	for _, object := range []string{formatPartName(l.getOnlyBackupName(), 0), logObjects[len(logObjects)-1].Name} {
-		require.NoError(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store))
+		require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
 		l.findBackend(object).FlipBit(object, 10)
-		require.ErrorIs(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store), errLostCopies, object)
+		require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies, object)
 		l.findBackend(object).FlipBit(object, 10)
 	}
 	l.findBackend(l.getOnlyBackupName()).Clear()
-	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store), errLostCopies)
+	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies)
 }
 
 func TestNewControllerChecksTheBackupBeforeItsFirstInterval(t *testing.T) {
@@ -55,7 +55,7 @@ func TestNewControllerChecksTheBackupBeforeItsFirstInterval(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	scheduler.Go(func() { l.takeBackups(ctx, l.leadership) })
-	require.Eventually(t, func() bool { return CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store) == nil }, time.Minute, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return CheckCopies(ctx, l.Metastore.Recovery, l.Store) == nil }, time.Minute, 100*time.Millisecond)
 }
 
 func TestCheckCopiesReadsTheNewestManualBackupWhileTheLogIsStopped(t *testing.T) {
@@ -64,14 +64,14 @@ func TestCheckCopiesReadsTheNewestManualBackupWhileTheLogIsStopped(t *testing.T)
 	l.BackupInterval = 0
 	require.NoError(t, l.flush(ctx))
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
-	require.NoError(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store))
+	require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
 	name := l.createManualBackup()
-	require.NoError(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store))
+	require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
 
 	part := formatPartName(name, 0)
 	l.findBackend(part).FlipBit(part, 10)
-	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store), errLostCopies)
+	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies)
 	l.findBackend(part).FlipBit(part, 10)
 	require.NoError(t, l.Store.Delete(ctx, objectPrefix+name+manifestSuffix))
-	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.RecoveryStore, l.Store), errLostCopies)
+	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies)
 }

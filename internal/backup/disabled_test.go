@@ -9,12 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 func (l testLog) createManualBackup() string {
-	name, err := Create(l.t.Context(), l.Metastore.RecoveryStore, l.Store, l.t.TempDir())
+	name, err := Create(l.t.Context(), l.Metastore.Recovery, l.Store, l.t.TempDir())
 	require.NoError(l.t, err)
 	return name
 }
@@ -23,7 +24,7 @@ func TestBackupOfAStoppedLogIsNotItsBase(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	l.BackupInterval = 0
 	require.NoError(t, l.flush(ctx))
-	stopped, err := l.Metastore.ReadLogStatus(ctx)
+	stopped, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	manual := l.createManualBackup() // It runs between the read and the swap of the flush that resumes the log.
 	l.BackupInterval = time.Hour
@@ -43,13 +44,13 @@ func TestDisablingBackupsKeepsEveryRestorableManualOne(t *testing.T) {
 	expected := []string{l.createManualBackup(), l.createManualBackup(), l.createManualBackup()}
 	require.NoError(t, l.flush(ctx))
 	for _, name := range []string{expected[2], "failed"} { // The source of a restore has an incomplete record too.
-		require.NoError(t, l.Metastore.BeginBackup(ctx, metastore.Backup{Name: name}))
+		require.NoError(t, l.Metastore.Recovery.BeginBackup(ctx, recovery.Backup{Name: name}))
 	}
 	l.BackupInterval = 0
 	require.NoError(t, l.flush(ctx))
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 
-	backups, err := l.Metastore.ListBackups(ctx)
+	backups, err := l.Metastore.Recovery.ListBackups(ctx)
 	require.NoError(t, err)
 	require.Len(t, backups, len(expected))
 	for index, name := range expected {
@@ -73,7 +74,7 @@ func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
 		}
 		l.BackupInterval = 0
 		setAnsweringEndpoints(0b11)
-		l.expected = metastore.LogState{} // A new term begins.
+		l.expected = recovery.LogState{} // A new term begins.
 		require.NoError(t, l.flush(ctx))
 		for mask := range uint(1) << endpointCount {
 			setAnsweringEndpoints(mask)
@@ -84,7 +85,7 @@ func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
 		setAnsweringEndpoints(0b1)
 		marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
 		require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
-		require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+		require.ErrorIs(t, l.flush(ctx), metaapi.ErrRolledBack)
 	}
 }
 

@@ -10,7 +10,10 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -94,13 +97,13 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, err
 	}
 	report.Findings, report.IsLossless = found.findings, view.Restore.HasWholeLog && len(found.findings) == 0
-	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.RecoveryStore); err != nil {
+	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.TenantStore); err != nil {
 		return report, err
 	}
 	if err := f.renewStoppedNodes(ctx, view); err != nil {
 		return report, err
 	}
-	return report, f.Metastore.FinishRestore(ctx, report.IsLossless, queueEnds)
+	return report, f.Metastore.Recovery.FinishRestore(ctx, report.IsLossless, queueEnds)
 }
 
 // inspectRecords reads every data record in the queue, adds its tenant to tenants, and checks that the bucket has its payload.
@@ -116,7 +119,7 @@ func (f Finisher) inspectRecords(ctx context.Context, found *inspection, tenants
 	return f.inspectPayloads(ctx, found, payloads)
 }
 
-func (f Finisher) renewStoppedNodes(ctx context.Context, view *metastore.View) (err error) {
+func (f Finisher) renewStoppedNodes(ctx context.Context, view *clusterview.View) (err error) {
 	for _, n := range view.Nodes {
 		if err == nil && n.IsStopped {
 			err = f.Metastore.RenewStoppedNode(ctx, n.Name)
@@ -128,12 +131,12 @@ func (f Finisher) renewStoppedNodes(ctx context.Context, view *metastore.View) (
 // fenceAndInspect returns an inspection that the lost store's controller and writers cannot invalidate, even if they still run. It inspects
 // before the fence as well, so that a refused restore does not halt a running cluster. In between, once the partitions have answered,
 // it adds the tenants of the nodes' views to tenants.
-func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, tenants lostTenants, isLossAccepted bool) (*inspection, error) {
-	storageID, err := f.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
+func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, tenants lostTenants, isLossAccepted bool) (*inspection, error) {
+	storageID, err := f.Metastore.GetRecord(ctx, metaapi.StorageIDRecordName)
 	if err != nil {
 		return nil, err
 	}
-	logID, err := f.Metastore.AssignRestoreLogID(ctx)
+	logID, err := f.Metastore.Recovery.AssignRestoreLogID(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +168,7 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, ten
 		return nil, fmt.Errorf("write the restore's marker: %w", err)
 	}
 	// The lost store may have allowed the trim of a commit that this one lacks. The inspection must follow that trim.
-	if !found.hasWholeLog && !f.Sleep(ctx, metastore.TrimTimeout) {
+	if !found.hasWholeLog && !f.Sleep(ctx, recovery.TrimTimeout) {
 		return nil, ctx.Err()
 	}
 	return inspect()
@@ -182,31 +185,31 @@ func (i *inspection) checkFindings(isLossAccepted bool) error {
 // acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.
 func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardCount int) (err error) {
 	losses := slices.Clone(found.unrecordedLosses)
-	var adopted []metastore.Partition
+	var adopted []clusterview.Partition
 	for _, replica := range found.unknownReplicas {
-		partition := metastore.Partition{ID: replica.Partition.ID, Members: replica.Partition.Members, Kind: metastore.PartitionShared}
+		partition := clusterview.Partition{ID: replica.Partition.ID, Members: replica.Partition.Members, Kind: clusterview.PartitionShared}
 		if replica.Partition.Class == queue.ClassClaims && !replica.IsDeleted {
-			partition.Kind = metastore.PartitionClaims
+			partition.Kind = clusterview.PartitionClaims
 			if partition.ClaimShard, err = f.findClaimShard(ctx, replica.Partition, claimShardCount); err != nil {
 				return fmt.Errorf("partition %d on the queue nodes %v: %w", partition.ID, partition.Members, err)
 			}
 		}
 		if replica.IsDeleted {
-			losses = append(losses, metastore.Loss{Partition: partition.ID, EndOffset: metastore.UnboundedOffset, IsSkipped: true, Time: clock.Now()})
+			losses = append(losses, clusterview.Loss{Partition: partition.ID, EndOffset: clusterview.UnboundedOffset, IsSkipped: true, Time: clock.Now()})
 		} else {
 			adopted = append(adopted, partition)
 		}
 	}
-	if err := f.Metastore.AcceptRestoreLoss(ctx, found.hasLostCommits, losses, adopted); err != nil {
+	if err := f.Metastore.Recovery.AcceptRestoreLoss(ctx, found.hasLostCommits, losses, adopted); err != nil {
 		return err
 	}
 	for _, partition := range adopted {
-		partition.State = metastore.PartitionDraining
+		partition.State = clusterview.PartitionDraining
 		if err := found.addPartition(f.readPartitionState(ctx, partition)); err != nil {
 			return err
 		}
 	}
-	return f.Metastore.DeleteRestoredEntries(ctx, found.deletedPacks)
+	return f.Metastore.Recovery.DeleteRestoredEntries(ctx, found.deletedPacks)
 }
 
 // findClaimShard returns the shard of the partition's first claim. A partition without one can drain in any shard.
@@ -230,16 +233,16 @@ func (f Finisher) alignPartition(ctx context.Context, p *partitionState) error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	reset := metastore.Reset{Partition: p.ID, Previous: p.committed, Next: p.committed}
-	loss := metastore.Loss{Partition: p.ID, StartOffset: p.committed.Offset, EndOffset: metastore.UnboundedOffset, IsSkipped: true, Time: clock.Now()}
+	loss := clusterview.Loss{Partition: p.ID, StartOffset: p.committed.Offset, EndOffset: clusterview.UnboundedOffset, IsSkipped: true, Time: clock.Now()}
 	switch {
 	case p.hasDiverged:
 		return reconcile.RewindPartition(ctx, f.Metastore.PartitionStore, f.Queue, p.ID, p.committed)
 	case p.isDeleted:
-		reset.Losses = []metastore.Loss{loss}
+		reset.Losses = []clusterview.Loss{loss}
 	case p.countSkipped() > 0:
 		loss.EndOffset = p.status.Trimmed.Offset
-		reset.Next, reset.Losses = metastore.Position(p.status.Trimmed), []metastore.Loss{loss}
-	case !p.status.Sealed || p.State == metastore.PartitionDraining:
+		reset.Next, reset.Losses = clusterview.Position(p.status.Trimmed), []clusterview.Loss{loss}
+	case !p.status.Sealed || p.State == clusterview.PartitionDraining:
 		return nil
 	}
 	return f.Metastore.ResetPartition(ctx, reset)

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
 func TestQueueNodeThatAcceptsDataLossIsAFinding(t *testing.T) {
-	view := metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Name: "queue-0", Role: queue.Role}}})
+	view := clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{{Name: "queue-0", Role: queue.Role}}})
 	for acceptsDataLoss, expectedCount := range map[bool]int{false: 0, true: 1} {
 		found, finisher := &inspection{}, Finisher{ListReplicas: func(context.Context, string) ([]queue.Replica, error) {
 			return []queue.Replica{{AcceptsDataLoss: acceptsDataLoss}}, nil
@@ -25,7 +25,7 @@ func TestQueueNodeThatAcceptsDataLossIsAFinding(t *testing.T) {
 func TestAdoptedClaimsPartitionKeepsItsShard(t *testing.T) {
 	const partition, shardCount, shard = 30, 8, 5
 	ctx := t.Context()
-	client, records, _ := startRestoredStore(t, metastore.PartitionActive)
+	client, records, _ := startRestoredStore(t, clusterview.PartitionActive)
 	var status queue.Status
 	for range 2 {
 		var err error

@@ -11,8 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/controller/partitions"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
@@ -20,13 +23,13 @@ import (
 )
 
 // startRestoredStore returns a metastore with an unfinished restore and one partition, and a queue with two records in it.
-func startRestoredStore(t *testing.T, state metastore.PartitionState, members ...string) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
+func startRestoredStore(t *testing.T, state clusterview.PartitionState, members ...string) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
 	config := metastoretest.StartServer(t)
 	ctx := t.Context()
 	client, records = metastoretest.Connect(t, config), queuetest.New()
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	definition := metastore.Partition{Kind: metastore.PartitionShared, State: state}
+	definition := clusterview.Partition{Kind: clusterview.PartitionShared, State: state}
 	copy(definition.Members[:], members)
 	created, err := leadership.CreatePartitions(ctx, definition)
 	require.NoError(t, err)
@@ -51,19 +54,19 @@ func newTestFinisher(client *metastore.Client, records queue.Client) Finisher {
 }
 
 func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {
-	client, records, _ := startRestoredStore(t, metastore.PartitionCreating)
+	client, records, _ := startRestoredStore(t, clusterview.PartitionCreating)
 	report, err := newTestFinisher(client, records).FinishRestore(t.Context(), false)
 	require.NoError(t, err)
 	require.Equal(t, Report{IsLossless: true}, report)
 	snapshot, err := client.FindCompleteSnapshot(t.Context())
 	require.NoError(t, err)
-	require.EqualValues(t, metastore.NoCompleteSnapshot, snapshot, "the records may have been visible, and are not committed again yet")
+	require.EqualValues(t, packmeta.NoCompleteSnapshot, snapshot, "the records may have been visible, and are not committed again yet")
 }
 
 func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *testing.T) {
 	ctx := t.Context()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
-	advance := metastore.Advance{Partition: partition, Epoch: 1, Next: metastore.Position{Offset: 1, Checksum: 1}, Generation: 7}
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
+	advance := metastore.Advance{Partition: partition, Epoch: 1, Next: clusterview.Position{Offset: 1, Checksum: 1}, Generation: 7}
 	_, err := client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
 	require.NoError(t, err)
 	finisher := newTestFinisher(client, records)
@@ -78,16 +81,16 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 	require.False(t, report.IsLossless)
 	snapshot, err := client.FindCompleteSnapshotStale(ctx)
 	require.NoError(t, err)
-	require.EqualValues(t, metastore.NoCompleteSnapshot, snapshot)
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, Epoch: 2, Next: metastore.Position(status.End)}}})
+	require.EqualValues(t, packmeta.NoCompleteSnapshot, snapshot)
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, Epoch: 2, Next: clusterview.Position(status.End)}}})
 	require.NoError(t, err)
 	snapshot, err = client.FindCompleteSnapshot(ctx)
 	require.NoError(t, err)
-	require.NotEqualValues(t, metastore.NoCompleteSnapshot, snapshot)
+	require.NotEqualValues(t, packmeta.NoCompleteSnapshot, snapshot)
 }
 
 func TestUnfinishedRestoreBlocksTrimsWhenBackupsAreDisabled(t *testing.T) {
-	client, _, _ := startRestoredStore(t, metastore.PartitionActive)
+	client, _, _ := startRestoredStore(t, clusterview.PartitionActive)
 	store, _ := objstoretest.NewStore(1)
 	service := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{}, Dependencies{Metastore: client, Store: store})
 	var group sync.WaitGroup
@@ -96,7 +99,7 @@ func TestUnfinishedRestoreBlocksTrimsWhenBackupsAreDisabled(t *testing.T) {
 	var err error
 	require.Eventually(t, func() bool {
 		err = service.Sync(t.Context())
-		return !errors.Is(err, metastore.ErrNotController)
+		return !errors.Is(err, metaapi.ErrNotController)
 	}, time.Minute, time.Millisecond)
-	require.ErrorIs(t, err, metastore.ErrRestoreUnfinished)
+	require.ErrorIs(t, err, metaapi.ErrRestoreUnfinished)
 }

@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -19,7 +19,7 @@ type guardedQueue struct {
 }
 
 func (q guardedQueue) runAfterSync(ctx context.Context, operation func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, metastore.TrimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recovery.TrimTimeout)
 	defer cancel()
 	if err := q.syncLog(ctx); err != nil {
 		return err

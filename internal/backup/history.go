@@ -9,7 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -22,7 +23,7 @@ type history struct {
 }
 
 func newHistory(storageID string, revision int64, logID string) history {
-	return history{storageID: storageID, generation: metastore.GetRestoreGeneration(revision), logID: logID}
+	return history{storageID: storageID, generation: clusterview.GetRestoreGeneration(revision), logID: logID}
 }
 
 type markerState string
@@ -101,7 +102,7 @@ func (h history) fenceEarlierHistories(ctx context.Context, store *objstore.Stor
 	return nil
 }
 
-var errHistoryFenced = fmt.Errorf("%w: another history has replaced the store's", metastore.ErrRolledBack)
+var errHistoryFenced = fmt.Errorf("%w: another history has replaced the store's", metaapi.ErrRolledBack)
 
 // confirmAt returns nil once one listing of location has the marker that h is logged, and no marker that fences h.
 func (h history) confirmAt(ctx context.Context, store *objstore.Store, location string) error {

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -29,26 +30,26 @@ type inspection struct {
 	// replicasByNode has the inventory of each queue node that answered.
 	replicasByNode map[string][]queue.Replica
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
-	deletedPacks []metastore.ReplacedObject
+	deletedPacks []packmeta.ReplacedObject
 	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
-	unrecordedLosses []metastore.Loss
+	unrecordedLosses []clusterview.Loss
 }
 
 // partitionState is a partition in both the metastore and the queue.
 type partitionState struct {
-	metastore.Partition
-	committed              metastore.Position
+	clusterview.Partition
+	committed              clusterview.Position
 	status                 queue.Status
 	isDeleted, hasDiverged bool
 }
 
 func (p *partitionState) hasDataRecords() bool {
-	return p.Kind != metastore.PartitionClaims && !p.isDeleted
+	return p.Kind != clusterview.PartitionClaims && !p.isDeleted
 }
 
 // countSkipped returns the number of records that are trimmed and not committed.
 func (p *partitionState) countSkipped() uint64 {
-	if p.Kind == metastore.PartitionClaims {
+	if p.Kind == clusterview.PartitionClaims {
 		return 0
 	}
 	return max(p.status.Trimmed.Offset, p.committed.Offset) - p.committed.Offset
@@ -64,7 +65,7 @@ func (i *inspection) addLostCommits(format string, arguments ...any) {
 }
 
 // inspectCluster compares the store of view, whose restore begins the history own, with the bucket and the queue.
-func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View, own history) (*inspection, error) {
+func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, own history) (*inspection, error) {
 	found := &inspection{}
 	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View, own 
 }
 
 // isProvenEmpty reports whether a majority of the partition's members, and each that answers, never had a record of it.
-func (i *inspection) isProvenEmpty(partition metastore.Partition) bool {
+func (i *inspection) isProvenEmpty(partition clusterview.Partition) bool {
 	answerCount := 0
 	for _, member := range partition.Members {
 		replicas, hasAnswered := i.replicasByNode[member]
@@ -111,14 +112,14 @@ func (i *inspection) isProvenEmpty(partition metastore.Partition) bool {
 // addPartition adds the results of readPartitionState.
 func (i *inspection) addPartition(p partitionState, err error) error {
 	switch {
-	case p.State == metastore.PartitionCreating && errors.Is(err, context.DeadlineExceeded):
+	case p.State == clusterview.PartitionCreating && errors.Is(err, context.DeadlineExceeded):
 		if !i.isProvenEmpty(p.Partition) { // The log may lack its activation.
 			i.addFinding("partition %d may have records, and does not answer: start the queue nodes %v", p.ID, p.Members)
 		}
 		return nil
 	case err != nil:
 		return fmt.Errorf("partition %d on the queue nodes %v: %w; if their disks are gone, start empty nodes with those names and --accept-data-loss", p.ID, p.Members, err)
-	case p.isDeleted && p.State == metastore.PartitionDraining && (i.hasWholeLog || p.Kind == metastore.PartitionClaims):
+	case p.isDeleted && p.State == clusterview.PartitionDraining && (i.hasWholeLog || p.Kind == clusterview.PartitionClaims):
 		return nil // The log had the commit of its last record before it was deleted.
 	case p.isDeleted:
 		i.addLostCommits("%s: partition %d was deleted after the restored revision", lostCommitsFinding, p.ID)
@@ -132,7 +133,7 @@ func (i *inspection) addPartition(p partitionState, err error) error {
 	return nil
 }
 
-func (f Finisher) readPartitionState(ctx context.Context, partition metastore.Partition) (partitionState, error) {
+func (f Finisher) readPartitionState(ctx context.Context, partition clusterview.Partition) (partitionState, error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	status, err := f.Queue.Status(ctx, partition.ID)
@@ -142,7 +143,7 @@ func (f Finisher) readPartitionState(ctx context.Context, partition metastore.Pa
 	}
 	// The position is read after the status, so a commit and trim in between is not taken for a gap.
 	positions, err := f.Metastore.GetPositions(ctx, p.ID)
-	if p.committed = positions[p.ID]; err != nil || p.isDeleted || p.Kind == metastore.PartitionClaims || p.countSkipped() > 0 {
+	if p.committed = positions[p.ID]; err != nil || p.isDeleted || p.Kind == clusterview.PartitionClaims || p.countSkipped() > 0 {
 		return p, err
 	}
 	err = queue.CheckPosition(ctx, f.Queue, p.ID, queue.Position(p.committed))
@@ -153,7 +154,7 @@ func (f Finisher) readPartitionState(ctx context.Context, partition metastore.Pa
 }
 
 // inspectQueueNodes looks for partitions that the restored metadata lacks.
-func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view *metastore.View) {
+func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view *clusterview.View) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	nodes := view.ListNodes(queue.Role)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -17,7 +18,7 @@ import (
 )
 
 func TestUnansweredPartitionIsSkippedOnlyIfItsMembersProveItEmpty(t *testing.T) {
-	partition := metastore.Partition{ID: 7, State: metastore.PartitionCreating, Members: [3]string{"a", "b", "c"}}
+	partition := clusterview.Partition{ID: 7, State: clusterview.PartitionCreating, Members: [3]string{"a", "b", "c"}}
 	empty, written := []queue.Replica{{Partition: queue.Partition{ID: 7}}}, []queue.Replica{{Partition: queue.Partition{ID: 7}, WasWritten: true}}
 	for _, test := range []struct {
 		replicasByNode       map[string][]queue.Replica
@@ -36,10 +37,10 @@ func TestUnansweredPartitionIsSkippedOnlyIfItsMembersProveItEmpty(t *testing.T) 
 
 func TestRecoveredTenantExpiresNothing(t *testing.T) {
 	client := metastoretest.Start(t)
-	view := metastore.NewView(metastore.ViewContents{Restore: metastore.Restore{Revision: 5}})
+	view := clusterview.NewView(clusterview.ViewContents{Restore: clusterview.Restore{Revision: 5}})
 	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
-	tenants.add(tenant.Ref{ID: "first", Incarnation: metastore.RestoreRevisionBump + 9}) // It was created after an earlier restore.
-	_, err := tenants.recoverAll(t.Context(), client.RecoveryStore)
+	tenants.add(tenant.Ref{ID: "first", Incarnation: clusterview.RestoreRevisionBump + 9}) // It was created after an earlier restore.
+	_, err := tenants.recoverAll(t.Context(), client.TenantStore)
 	require.NoError(t, err)
 	recovered, err := client.GetTenant(t.Context(), "first")
 	require.NoError(t, err)
@@ -49,7 +50,7 @@ func TestRecoveredTenantExpiresNothing(t *testing.T) {
 func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	restored, records, _ := startRestoredStore(t, metastore.PartitionActive)
+	restored, records, _ := startRestoredStore(t, clusterview.PartitionActive)
 	kept, err := restored.PutTenant(ctx, "kept", tenant.Limits{})
 	require.NoError(t, err)
 	lost, gateway := metastoretest.Start(t), nodetest.Start(t, "gateway", "gateway-0")
@@ -65,7 +66,7 @@ func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 	require.NoError(t, err)
 	views.ServePeers(gateway)
 	t.Cleanup(restored.Register(gateway).Close)
-	_, err = restored.WatchView("").WaitUntil(ctx, func(view *metastore.View) bool { return len(view.Nodes) > 0 })
+	_, err = restored.WatchView("").WaitUntil(ctx, func(view *clusterview.View) bool { return len(view.Nodes) > 0 })
 	require.NoError(t, err)
 
 	finisher := newTestFinisher(restored, records)
@@ -82,8 +83,8 @@ func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 
 func TestTenantDeletedBeforeTheRestoredRevisionIsNotRecovered(t *testing.T) {
 	t.Parallel()
-	tenants := lostTenants{view: metastore.NewView(metastore.ViewContents{Restore: metastore.Restore{Revision: 5}}), incarnations: map[string]uint64{}}
-	tenants.scanViews(t.Context(), []metastore.Node{{Name: "queue-0", Role: queue.Role}}, func(context.Context, string) ([]tenant.Ref, error) {
+	tenants := lostTenants{view: clusterview.NewView(clusterview.ViewContents{Restore: clusterview.Restore{Revision: 5}}), incarnations: map[string]uint64{}}
+	tenants.scanViews(t.Context(), []clusterview.Node{{Name: "queue-0", Role: queue.Role}}, func(context.Context, string) ([]tenant.Ref, error) {
 		return []tenant.Ref{{ID: "deleted", Incarnation: 4}, {ID: "lost", Incarnation: 6}}, nil
 	})
 	require.Equal(t, map[string]uint64{"lost": 6}, tenants.incarnations)
@@ -92,11 +93,11 @@ func TestTenantDeletedBeforeTheRestoredRevisionIsNotRecovered(t *testing.T) {
 func TestRestoreNeedsTheTenantsOfMostMembersOfEachPartition(t *testing.T) {
 	t.Parallel()
 	ctx, members := t.Context(), []string{"queue-0", "queue-1", "queue-2"}
-	client, records, _ := startRestoredStore(t, metastore.PartitionActive, members...)
+	client, records, _ := startRestoredStore(t, clusterview.PartitionActive, members...)
 	for _, name := range members {
 		t.Cleanup(client.Register(nodetest.Start(t, queue.Role, name)).Close)
 	}
-	_, err := client.WatchView("").WaitUntil(ctx, func(view *metastore.View) bool { return len(view.Nodes) == len(members) })
+	_, err := client.WatchView("").WaitUntil(ctx, func(view *clusterview.View) bool { return len(view.Nodes) == len(members) })
 	require.NoError(t, err)
 
 	missing := tenant.Ref{ID: "missing", Incarnation: 9}

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 )
@@ -16,13 +17,13 @@ import (
 func TestRestoreWithoutTheLogFindsATrimThatTheLostStoreAllowed(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
-	require.NoError(t, client.AcceptRestoreLoss(ctx, false, nil, nil)) // The restore then lacks the whole log.
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
+	require.NoError(t, client.Recovery.AcceptRestoreLoss(ctx, false, nil, nil)) // The restore then lacks the whole log.
 	status, err := records.Status(ctx, partition)
 	require.NoError(t, err)
 	finisher := newTestFinisher(client, records)
 	finisher.Sleep = func(_ context.Context, duration time.Duration) bool {
-		require.GreaterOrEqual(t, duration, metastore.TrimTimeout)
+		require.GreaterOrEqual(t, duration, recovery.TrimTimeout)
 		markers, err := listMarkers(ctx, finisher.Store, "", nil)
 		require.NoError(t, err)
 		require.NotEmpty(t, markers, "the lost store must allow no further trim")
@@ -42,6 +43,6 @@ func TestGuardedOperationEndsWithinTheTrimTimeout(t *testing.T) {
 			return ctx.Err()
 		})
 		require.ErrorIs(t, guarded.Trim(t.Context(), 1, queue.Position{}), context.DeadlineExceeded)
-		require.Equal(t, metastore.TrimTimeout, time.Since(start))
+		require.Equal(t, recovery.TrimTimeout, time.Since(start))
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -81,11 +81,11 @@ func mergeLogCopies(copies []logObject) []logObject {
 }
 
 // readChanges returns the changes of the first intact copy.
-func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (changes []metastore.Change, err error) {
+func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (changes []recovery.Change, err error) {
 	encoded := make([]byte, o.size)
 	for _, location := range o.Locations {
 		if err = store.ReadCopyInto(ctx, location, o.Name, 0, encoded); err == nil {
-			if changes, err = metastore.DecodeChanges(encoded); err == nil {
+			if changes, err = recovery.DecodeChanges(encoded); err == nil {
 				return changes, nil
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -20,7 +20,7 @@ var ErrLogGap = errors.New("the change log has a gap")
 
 // ReadLog calls apply for each revision of a change log after afterRevision, in order, up to its end or to ErrLogGap.
 // It returns ErrLogGap only if every location answers.
-func ReadLog(ctx context.Context, store *objstore.Store, logID string, afterRevision int64, apply func(revision int64, changes []metastore.Change) error) error {
+func ReadLog(ctx context.Context, store *objstore.Store, logID string, afterRevision int64, apply func(revision int64, changes []recovery.Change) error) error {
 	objects, err := listLog(ctx, store, logID, 0, nil)
 	if err != nil {
 		return err
@@ -38,10 +38,10 @@ func ReadLog(ctx context.Context, store *objstore.Store, logID string, afterRevi
 }
 
 // applyLogObjects calls apply for each revision of objects from next on. It returns the first revision that was not applied.
-func applyLogObjects(ctx context.Context, store *objstore.Store, objects []logObject, next int64, apply func(int64, []metastore.Change) error) (int64, error) {
+func applyLogObjects(ctx context.Context, store *objstore.Store, objects []logObject, next int64, apply func(int64, []recovery.Change) error) (int64, error) {
 	objects = slices.DeleteFunc(objects, func(object logObject) bool { return object.last < next })
 	for batch := range slices.Chunk(objects, readAheadCount) {
-		contents, failures := make([][]metastore.Change, len(batch)), make([]error, len(batch))
+		contents, failures := make([][]recovery.Change, len(batch)), make([]error, len(batch))
 		var group errgroup.Group
 		for index, object := range batch {
 			group.Go(func() error {
@@ -59,7 +59,7 @@ func applyLogObjects(ctx context.Context, store *objstore.Store, objects []logOb
 			if failures[index] != nil && object.last >= next {
 				return next, fmt.Errorf("%w at revision %d: %w", ErrLogGap, next, failures[index])
 			}
-			changes := slices.DeleteFunc(contents[index], func(change metastore.Change) bool { return change.Revision < next })
+			changes := slices.DeleteFunc(contents[index], func(change recovery.Change) bool { return change.Revision < next })
 			for ; next <= object.last; next++ {
 				count := 0
 				for count < len(changes) && changes[count].Revision == next {

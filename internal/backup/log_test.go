@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -56,7 +58,7 @@ func (l testLog) listObjects() []logObject {
 // readRevisions returns the revision of the last change of each key after afterRevision.
 func (l testLog) readRevisions(afterRevision int64) (map[string]int64, error) {
 	revisions := map[string]int64{}
-	err := ReadLog(l.t.Context(), l.Store, l.expected.ID, afterRevision, func(revision int64, changes []metastore.Change) error {
+	err := ReadLog(l.t.Context(), l.Store, l.expected.ID, afterRevision, func(revision int64, changes []recovery.Change) error {
 		require.Equal(l.t, afterRevision+1, revision)
 		afterRevision = revision
 		for _, change := range changes {
@@ -70,12 +72,12 @@ func (l testLog) readRevisions(afterRevision int64) (map[string]int64, error) {
 func TestLogIsReadThroughOverlapsAndLostCopiesButNotGaps(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	first := l.putTenant("first")
-	status, err := l.Metastore.ReadLogStatus(ctx)
+	status, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	_, err = l.extendLog(ctx, status) // A controller is deposed before it records this object.
 	require.NoError(t, err)
 	second := l.putTenant("second")
-	l.expected = metastore.LogState{}
+	l.expected = recovery.LogState{}
 	require.NoError(t, l.flush(ctx))
 	middle := l.listObjects()[1:]
 	third := l.putTenant("third")
@@ -107,17 +109,17 @@ func TestLogWithChangesThatTheStoreLacksHaltsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, l := t.Context(), startTestLog(t)
 			first, last := getRange(l.expected.Revision, l.putTenant("first"))
-			foreign, _, err := l.Metastore.ReadChanges(ctx, 1, 2, math.MaxInt)
+			foreign, _, err := l.Metastore.Recovery.ReadChanges(ctx, 1, 2, math.MaxInt)
 			require.NoError(t, err)
 			_, err = l.Store.Put(ctx, formatLogObjectName(l.expected.ID, first, last), foreign)
 			require.NoError(t, err)
-			l.expected = metastore.LogState{}
-			require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+			l.expected = recovery.LogState{}
+			require.ErrorIs(t, l.flush(ctx), metaapi.ErrRolledBack)
 			view, err := l.Metastore.LoadView(ctx)
 			require.NoError(t, err)
 			require.ErrorContains(t, view.CheckNotHalted(), fmt.Sprint("up to revision ", last))
 			require.True(t, view.IsGarbageCollectionSuspended)
-			require.ErrorIs(t, l.maintainBackups(ctx, l.leadership), metastore.ErrRolledBack)
+			require.ErrorIs(t, l.maintainBackups(ctx, l.leadership), metaapi.ErrRolledBack)
 		})
 	}
 }
@@ -149,7 +151,7 @@ func TestPruningKeepsTheLogOfTheRetainedBackup(t *testing.T) {
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	created := l.putTenant("first")
 	require.NoError(t, l.flush(ctx))
-	backups, err := l.Metastore.ListBackups(ctx)
+	backups, err := l.Metastore.Recovery.ListBackups(ctx)
 	require.NoError(t, err)
 	require.Len(t, backups, 1)
 	require.NotEqual(t, oldest.Name, l.listObjects()[0].Name)
@@ -161,10 +163,10 @@ func TestPruningKeepsTheLogOfTheRetainedBackup(t *testing.T) {
 func TestReadChangesEndsAtAWholeRevisionAfterTheSizeLimit(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	first, second := l.putTenant("first"), l.putTenant("second")
-	encoded, last, err := l.Metastore.ReadChanges(ctx, first-1, second, 1)
+	encoded, last, err := l.Metastore.Recovery.ReadChanges(ctx, first-1, second, 1)
 	require.NoError(t, err)
 	require.Equal(t, first, last)
-	changes, err := metastore.DecodeChanges(encoded)
+	changes, err := recovery.DecodeChanges(encoded)
 	require.NoError(t, err)
 	require.Len(t, changes, 1)
 }
@@ -173,9 +175,9 @@ func TestLogObjectFormat(t *testing.T) {
 	require.Equal(t, "backups/log-ID/fffffffffffffff5-000000000000000b", formatLogObjectName("ID", 10, 11))
 	golden, err := hex.DecodeString("010a016101017a0b016200336e6b45")
 	require.NoError(t, err)
-	changes, err := metastore.DecodeChanges(golden)
+	changes, err := recovery.DecodeChanges(golden)
 	require.NoError(t, err)
-	require.Equal(t, []metastore.Change{{Revision: 10, Key: "a", Value: "z"}, {Revision: 11, Key: "b", IsDeleted: true}}, changes)
+	require.Equal(t, []recovery.Change{{Revision: 10, Key: "a", Value: "z"}, {Revision: 11, Key: "b", IsDeleted: true}}, changes)
 }
 
 func TestRevisionIsBackedUpByAFlushOrABackup(t *testing.T) {
@@ -183,7 +185,7 @@ func TestRevisionIsBackedUpByAFlushOrABackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	requireBackedUp := func(revision int64, expected bool) {
 		t.Helper()
-		actual, err := l.Metastore.IsRevisionBackedUp(ctx, revision)
+		actual, err := l.Metastore.Recovery.IsRevisionBackedUp(ctx, revision)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

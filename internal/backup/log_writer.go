@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
@@ -36,7 +38,7 @@ type logWriter struct {
 	*Service
 	leadership *metastore.Leadership
 	// expected is the state that this writer stored last. Any other state is compared with the log's objects first.
-	expected metastore.LogState
+	expected recovery.LogState
 	// backedUpStart is the last LogState.StartRevision that was found to precede a complete backup.
 	backedUpStart int64
 	// zones is nil until the first flush.
@@ -77,8 +79,8 @@ func (w *logWriter) flush(ctx context.Context) error {
 }
 
 // readStatus returns the status of a store whose log is not suspended, and sets w.storageID and w.zones.
-func (w *logWriter) readStatus(ctx context.Context) (metastore.LogStatus, error) {
-	status, err := w.Metastore.ReadLogStatus(ctx)
+func (w *logWriter) readStatus(ctx context.Context) (recovery.LogStatus, error) {
+	status, err := w.Metastore.Recovery.ReadLogStatus(ctx)
 	if err = cmp.Or(err, status.Suspension); err == nil && w.storageID == "" {
 		w.storageID, err = metastore.EnsureStorageID(ctx, struct {
 			metastore.RecordStore
@@ -92,7 +94,7 @@ func (w *logWriter) readStatus(ctx context.Context) (metastore.LogStatus, error)
 }
 
 // readCheckedStatus returns the status of a store that is not known to be rolled back.
-func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus, error) {
+func (w *logWriter) readCheckedStatus(ctx context.Context) (recovery.LogStatus, error) {
 	status, err := w.readStatus(ctx)
 	if err == nil && (status.Revision == 0 || status.LogState != w.expected) {
 		err = w.newRollbackDetector().checkStatus(ctx, w.storageID, status, w.zones)
@@ -131,14 +133,14 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 	if err := w.leadership.SwapLogState(ctx, status, next); err != nil {
 		return err
 	}
-	if status, err = w.Metastore.ReadLogStatus(ctx); err == nil && status.IsStopped {
+	if status, err = w.Metastore.Recovery.ReadLogStatus(ctx); err == nil && status.IsStopped {
 		return w.confirmStop(ctx, status)
 	}
 	return err
 }
 
 // confirmStop sets ConfirmedStopRevision once a restore can detect that the log is stopped.
-func (w *logWriter) confirmStop(ctx context.Context, status metastore.LogStatus) error {
+func (w *logWriter) confirmStop(ctx context.Context, status recovery.LogStatus) error {
 	if err := w.putStopMarker(ctx, status); err != nil || status.ConfirmedStopRevision != 0 {
 		return err
 	}
@@ -156,14 +158,14 @@ func (w *logWriter) confirmHistory(ctx context.Context) error {
 	}
 	err := group.Wait()
 	if errors.Is(err, errHistoryFenced) {
-		w.expected = metastore.LogState{} // The next flush halts the store.
+		w.expected = recovery.LogState{} // The next flush halts the store.
 	}
 	return err
 }
 
 // extendLog uploads one object and returns the state after it. If the history is lost, the log starts again at the current revision.
-func (w *logWriter) extendLog(ctx context.Context, status metastore.LogStatus) (metastore.LogState, error) {
-	restarted := metastore.LogState{ID: cmp.Or(status.ID, rand.Text()), StartRevision: status.StoreRevision, Revision: status.StoreRevision}
+func (w *logWriter) extendLog(ctx context.Context, status recovery.LogStatus) (recovery.LogState, error) {
+	restarted := recovery.LogState{ID: cmp.Or(status.ID, rand.Text()), StartRevision: status.StoreRevision, Revision: status.StoreRevision}
 	if status.Revision == 0 || status.IsStopped {
 		// No log continues a snapshot that has this status, so StartRevision must be read after the status is replaced.
 		restarted.StartRevision = math.MaxInt64
@@ -173,8 +175,8 @@ func (w *logWriter) extendLog(ctx context.Context, status metastore.LogStatus) (
 		return restarted, nil
 	}
 	next := status.LogState
-	encoded, last, err := w.Metastore.ReadChanges(ctx, status.Revision, status.StoreRevision, maxLogObjectSize)
-	if errors.Is(err, metastore.ErrCompacted) {
+	encoded, last, err := w.Metastore.Recovery.ReadChanges(ctx, status.Revision, status.StoreRevision, maxLogObjectSize)
+	if errors.Is(err, metaapi.ErrCompacted) {
 		w.Logger.Warn("the change log starts again, with a new backup", "revision", status.Revision, "error", err)
 		return restarted, nil
 	}
@@ -192,12 +194,12 @@ func (w *logWriter) checkBaseBackup(ctx context.Context) error {
 	if w.backedUpStart == w.expected.StartRevision {
 		return nil
 	}
-	backups, err := w.Metastore.ListBackups(ctx)
+	backups, err := w.Metastore.Recovery.ListBackups(ctx)
 	if err != nil {
 		return err
 	}
 	notifyReceiver(w.backupRequests)
-	if !slices.ContainsFunc(backups, func(b metastore.Backup) bool { return b.IsContinuedBy(w.expected) }) {
+	if !slices.ContainsFunc(backups, func(b recovery.Backup) bool { return b.IsContinuedBy(w.expected) }) {
 		return errNoBaseBackup
 	}
 	w.backedUpStart = w.expected.StartRevision

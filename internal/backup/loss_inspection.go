@@ -8,21 +8,21 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // inspectLosses looks for losses of data records that no operator has acknowledged, in recorded and on the queue's disks.
-func (i *inspection) inspectLosses(recorded []metastore.Loss) {
+func (i *inspection) inspectLosses(recorded []clusterview.Loss) {
 	for _, replicas := range i.replicasByNode {
 		for _, r := range replicas {
-			isSameLoss := func(loss metastore.Loss) bool {
+			isSameLoss := func(loss clusterview.Loss) bool {
 				return loss.Partition == r.Partition.ID && loss.Time.UnixNano() == r.LossTime
 			}
 			if r.LossTime != 0 && !slices.ContainsFunc(recorded, isSameLoss) {
 				i.unrecordedLosses = append(i.unrecordedLosses,
-					metastore.Loss{Partition: r.Partition.ID, IsClaims: r.Partition.Class == queue.ClassClaims, Time: time.Unix(0, r.LossTime)})
+					clusterview.Loss{Partition: r.Partition.ID, IsClaims: r.Partition.Class == queue.ClassClaims, Time: time.Unix(0, r.LossTime)})
 			}
 		}
 	}

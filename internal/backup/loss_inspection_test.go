@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -26,23 +28,23 @@ func requireLossyRestore(t *testing.T, finisher Finisher, expectedFinding string
 
 func TestRecordedLossIsAFinding(t *testing.T) {
 	t.Parallel()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
-	require.NoError(t, client.RecordLoss(t.Context(), metastore.Loss{Partition: partition}))
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
+	require.NoError(t, client.RecordLoss(t.Context(), clusterview.Loss{Partition: partition}))
 	_, err := client.AcknowledgeLosses(t.Context())
-	require.ErrorIs(t, err, metastore.ErrRestoreUnfinished)
+	require.ErrorIs(t, err, metaapi.ErrRestoreUnfinished)
 	requireLossyRestore(t, newTestFinisher(client, records), "unacknowledged loss")
 }
 
 func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	finisher := newTestFinisher(client, records)
-	inspectDisk := func(lossTime int64, recorded []metastore.Loss) *inspection {
+	inspectDisk := func(lossTime int64, recorded []clusterview.Loss) *inspection {
 		finisher.ListReplicas = func(context.Context, string) ([]queue.Replica, error) {
 			return []queue.Replica{{Partition: queue.Partition{ID: partition}, LossTime: lossTime}}, nil
 		}
-		view := metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Name: "queue-0", Role: queue.Role}}, Losses: recorded})
+		view := clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{{Name: "queue-0", Role: queue.Role}}, Losses: recorded})
 		found, err := finisher.inspectCluster(ctx, view, history{})
 		require.NoError(t, err)
 		return found
@@ -51,7 +53,7 @@ func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
 	found := inspectDisk(lossTime, nil)
 	require.Len(t, found.findings, 1)
 	require.NoError(t, finisher.acceptLoss(ctx, found, 1))
-	require.NoError(t, client.FinishRestore(ctx, false, nil))
+	require.NoError(t, client.Recovery.FinishRestore(ctx, false, nil))
 	_, err := client.AcknowledgeLosses(ctx)
 	require.NoError(t, err)
 	view, err := client.LoadView(ctx)
@@ -62,7 +64,7 @@ func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
 
 func TestLossOfTheLastEndThatAControllerReadIsAFinding(t *testing.T) {
 	t.Parallel()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	leadership, err := client.Campaign(t.Context(), "catalog-0")
 	require.NoError(t, err)
 	state := fmt.Appendf(nil, `{"version": 1, "ends": {"%d": {"Offset": 3, "Checksum": 1}}}`, partition)
@@ -73,7 +75,7 @@ func TestLossOfTheLastEndThatAControllerReadIsAFinding(t *testing.T) {
 
 func TestMissingPayloadIsAFinding(t *testing.T) {
 	t.Parallel()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	finisher := newTestFinisher(client, records)
 	stored, missing := payload.Object{ID: [16]byte{1}, Size: 1}, payload.Object{ID: [16]byte{2}, Size: 1}
 	_, err := finisher.Store.Put(t.Context(), stored.FormatName(), []byte{0})
@@ -93,7 +95,7 @@ func TestMissingPayloadIsAFinding(t *testing.T) {
 
 func TestTrimmedRecordsWithoutACommitAreRecordedAsSkipped(t *testing.T) {
 	t.Parallel()
-	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	require.NoError(t, records.Trim(t.Context(), partition, records.ListRecords(partition)[0].Next))
 	requireLossyRestore(t, newTestFinisher(client, records), lostCommitsFinding)
 	view, err := client.LoadView(t.Context())

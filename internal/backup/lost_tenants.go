@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -17,7 +18,7 @@ import (
 
 // lostTenants collects the newest incarnation of each tenant that was created after the restored revision and is not in view.
 type lostTenants struct {
-	view         *metastore.View
+	view         *clusterview.View
 	incarnations map[string]uint64
 }
 
@@ -47,13 +48,13 @@ func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client
 // scanViews adds the tenants in the views of the nodes that answer, because a gateway can accept their events after the restore.
 // It replaces no incarnation, which would delete events. REQUIRES: the ends for scanPartition are read after the call, so that
 // they cover the events of a gateway that has dropped its old view. It returns the result of each call by node name.
-func (l lostTenants) scanViews(ctx context.Context, nodes []metastore.Node, listTenants func(ctx context.Context, url string) ([]tenant.Ref, error)) map[string]error {
+func (l lostTenants) scanViews(ctx context.Context, nodes []clusterview.Node, listTenants func(ctx context.Context, url string) ([]tenant.Ref, error)) map[string]error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	refsByNode, failures := make([][]tenant.Ref, len(nodes)), make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, n := range nodes {
-		if n.Role != metastore.MemberRole {
+		if n.Role != clusterview.MemberRole {
 			group.Go(func() { refsByNode[index], failures[index] = listTenants(ctx, n.URL) }) // A stopped gateway catches up before it accepts a key.
 		}
 	}
@@ -97,7 +98,7 @@ func (l lostTenants) add(ref tenant.Ref) {
 	}
 }
 
-func (l lostTenants) recoverAll(ctx context.Context, client metastore.RecoveryStore) (recovered []tenant.Ref, err error) {
+func (l lostTenants) recoverAll(ctx context.Context, client metastore.TenantStore) (recovered []tenant.Ref, err error) {
 	for _, id := range slices.Sorted(maps.Keys(l.incarnations)) {
 		ref := tenant.Ref{ID: id, Incarnation: l.incarnations[id]}
 		if err := client.RecoverTenant(ctx, ref); err != nil {

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -21,12 +24,12 @@ const prunedRecordPrefix = "pruned-backups/"
 // before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
 // While backups are disabled, it deletes the scheduled ones, which would keep their packs indefinitely, and no other that can be restored.
 // It does nothing while garbage collection is suspended.
-func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log metastore.LogStatus, failedName string) error {
+func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, failedName string) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return err
 	}
-	backups, err := s.Metastore.ListBackups(ctx)
+	backups, err := s.Metastore.Recovery.ListBackups(ctx)
 	if err != nil {
 		return err
 	}
@@ -45,7 +48,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 			if !isObsolete {
 				oldestRevision = b.StartRevision
 			}
-		case !b.IsComplete && completeCount == 0 && b.Name != failedName && metastore.IsRestoredBetween(b.StartRevision, log.StoreRevision):
+		case !b.IsComplete && completeCount == 0 && b.Name != failedName && clusterview.IsRestoredBetween(b.StartRevision, log.StoreRevision):
 			// It may be the source of the restore, whose snapshot precedes its own completion.
 		case b.IsComplete && completeCount < max(s.BackupCount, 1):
 			completeCount, oldestRevision = completeCount+1, b.StartRevision
@@ -63,7 +66,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if err != nil {
 		return err
 	}
-	storageID, err := s.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
+	storageID, err := s.Metastore.GetRecord(ctx, metaapi.StorageIDRecordName)
 	if err != nil {
 		return err
 	}
@@ -89,7 +92,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 		return pruneHistories(ctx, s.Store, location, newHistory(string(storageID.Value), oldestRevision, log.ID))
 	})
 	for _, name := range prunedNames {
-		err = errors.Join(err, s.Metastore.DeleteBackup(ctx, name))
+		err = errors.Join(err, s.Metastore.Recovery.DeleteBackup(ctx, name))
 	}
 	if err = errors.Join(deletionErr, err); err != nil {
 		return fmt.Errorf("prune backups: %w", err)
@@ -102,7 +105,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 
 // resolveExpiredAttempt handles a record that is incomplete after attemptTimeout, and so keeps every replaced object. It completes
 // the record if the backup has a manifest, as the source of a restore does.
-func (s *Service) resolveExpiredAttempt(ctx context.Context, b metastore.Backup) (hasFailed bool, err error) {
+func (s *Service) resolveExpiredAttempt(ctx context.Context, b recovery.Backup) (hasFailed bool, err error) {
 	if b.IsComplete || clock.Now().Sub(b.Time).Abs() <= attemptTimeout {
 		return false, nil
 	}
@@ -110,7 +113,7 @@ func (s *Service) resolveExpiredAttempt(ctx context.Context, b metastore.Backup)
 	if err != nil || len(manifests) == 0 {
 		return err == nil, err
 	}
-	return false, s.Metastore.CompleteBackup(ctx, b.Name)
+	return false, s.Metastore.Recovery.CompleteBackup(ctx, b.Name)
 }
 
 // pruneHistories deletes, at one location, the logs and then the markers of the generations before that of oldest.

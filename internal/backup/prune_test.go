@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -15,7 +16,7 @@ func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
 	scheduled := l.getOnlyBackupName()
 	l.BackupInterval, l.BackupCount = 0, 3
 	require.NoError(t, l.flush(ctx))
-	manual, err := Create(ctx, l.Metastore.RecoveryStore, l.Store, t.TempDir())
+	manual, err := Create(ctx, l.Metastore.Recovery, l.Store, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	require.Equal(t, manual, l.getOnlyBackupName())
@@ -26,7 +27,7 @@ func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	created := l.putTenant("first")
 	require.NoError(t, l.flush(ctx))
-	backups, err := l.Metastore.ListBackups(ctx)
+	backups, err := l.Metastore.Recovery.ListBackups(ctx)
 	require.NoError(t, err)
 	revisions, err := l.readRevisions(backups[1].StartRevision)
 	require.NoError(t, err)
@@ -50,17 +51,17 @@ func TestHistoriesBeforeTheOldestBackupArePruned(t *testing.T) {
 
 func TestSourceOfARestoreIsPrunedOnlyAfterANewerBackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
-	require.NoError(t, l.Metastore.DeleteBackup(ctx, l.getOnlyBackupName()))
+	require.NoError(t, l.Metastore.Recovery.DeleteBackup(ctx, l.getOnlyBackupName()))
 	for _, name := range []string{"source", "failed"} {
-		require.NoError(t, l.Metastore.BeginBackup(ctx, metastore.Backup{Name: name, Time: time.Time{}}))
+		require.NoError(t, l.Metastore.Recovery.BeginBackup(ctx, recovery.Backup{Name: name, Time: time.Time{}}))
 	}
-	restored, err := l.Metastore.ReadLogStatus(ctx)
+	restored, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
-	restored.StoreRevision += metastore.RestoreRevisionBump
+	restored.StoreRevision += clusterview.RestoreRevisionBump
 	require.NoError(t, l.prune(ctx, l.leadership, restored, "failed"))
 	require.Equal(t, "source", l.getOnlyBackupName())
 
-	newer, err := Create(ctx, l.Metastore.RecoveryStore, l.Store, t.TempDir())
+	newer, err := Create(ctx, l.Metastore.Recovery, l.Store, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, l.prune(ctx, l.leadership, restored, ""))
 	require.Equal(t, newer, l.getOnlyBackupName())
@@ -71,7 +72,7 @@ func TestPruningLeavesALogObjectAfterTheOnlyBackup(t *testing.T) {
 	t.Parallel()
 	ctx, l := t.Context(), startTestLog(t)
 	expected := l.createManualBackup()
-	status, err := l.Metastore.ReadLogStatus(ctx)
+	status, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	result, pruneErrors := newFlushResult(), make(chan error, 1)
 	l.swapNextFlush(result)
@@ -92,7 +93,7 @@ func TestPruningKeepsTheLastLogObjectIfTheSyncFails(t *testing.T) {
 	t.Parallel()
 	ctx, l := t.Context(), startTestLog(t)
 	expected := l.createManualBackup()
-	status, err := l.Metastore.ReadLogStatus(ctx)
+	status, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	require.NoError(t, l.prune(ctx, l.leadership, status, ""))
 	require.Equal(t, expected, l.getOnlyBackupName())
@@ -105,7 +106,7 @@ func TestPruningDeletesTheEarlierLogAfterASync(t *testing.T) {
 	oldest := l.listObjects()[0]
 	l.createManualBackup()
 	require.NoError(t, l.flush(ctx))
-	status, err := l.Metastore.ReadLogStatus(ctx)
+	status, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	result := newFlushResult()
 	l.swapNextFlush(result)

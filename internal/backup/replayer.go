@@ -7,7 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -28,7 +29,7 @@ func (r Replayer) FindLastGeneration(ctx context.Context, storageID string) (gen
 }
 
 // VisitOverlap calls visit for the logged changes at revisions that base has, but has not recorded as logged.
-func (r Replayer) VisitOverlap(ctx context.Context, base metastore.DatabaseState, visit func(metastore.Change) error) error {
+func (r Replayer) VisitOverlap(ctx context.Context, base recovery.DatabaseState, visit func(recovery.Change) error) error {
 	objects, err := listLog(ctx, r.Store, base.Log.ID, 0, nil)
 	if err != nil {
 		return err
@@ -52,7 +53,7 @@ func (r Replayer) VisitOverlap(ctx context.Context, base metastore.DatabaseState
 }
 
 // ReplayChanges calls apply for each logged revision after base, in order. It reports whether those are all that the cluster has logged.
-func (r Replayer) ReplayChanges(ctx context.Context, base metastore.DatabaseState, apply func(int64, []metastore.Change) error) (isWhole bool, err error) {
+func (r Replayer) ReplayChanges(ctx context.Context, base recovery.DatabaseState, apply func(int64, []recovery.Change) error) (isWhole bool, err error) {
 	if !r.StopsAtGap {
 		return true, r.readHistory(ctx, base, apply)
 	}
@@ -61,7 +62,7 @@ func (r Replayer) ReplayChanges(ctx context.Context, base metastore.DatabaseStat
 		return true, r.readHistory(ctx, base, apply)
 	}
 	if errors.Is(err, ErrLogGap) {
-		err = r.readHistory(ctx, base, func(revision int64, changes []metastore.Change) error {
+		err = r.readHistory(ctx, base, func(revision int64, changes []recovery.Change) error {
 			if revision > lastRevision {
 				return ErrLogGap
 			}
@@ -75,7 +76,7 @@ func (r Replayer) ReplayChanges(ctx context.Context, base metastore.DatabaseStat
 }
 
 // readHistory is [ReadLog], for which a later history or a stop of the log is a gap too.
-func (r Replayer) readHistory(ctx context.Context, base metastore.DatabaseState, apply func(int64, []metastore.Change) error) error {
+func (r Replayer) readHistory(ctx context.Context, base recovery.DatabaseState, apply func(int64, []recovery.Change) error) error {
 	if err := ReadLog(ctx, r.Store, base.Log.ID, base.Revision, apply); err != nil {
 		return err
 	}
@@ -95,13 +96,13 @@ func (r Replayer) readHistory(ctx context.Context, base metastore.DatabaseState,
 
 // findLastReadableRevision returns the last revision at which the bucket has every pack that was added since base, and the error at which
 // the log ends. Garbage collection keeps the packs of a backup, but not those of the revisions after it.
-func (r Replayer) findLastReadableRevision(ctx context.Context, base metastore.DatabaseState) (int64, error) {
-	packs, err := listObjectNames(ctx, r.Store, metastore.PackObjectPrefix)
+func (r Replayer) findLastReadableRevision(ctx context.Context, base recovery.DatabaseState) (int64, error) {
+	packs, err := listObjectNames(ctx, r.Store, packmeta.PackObjectPrefix)
 	if err != nil {
 		return 0, err
 	}
 	lastRevision, missing := base.Revision, map[string]bool{}
-	err = r.readHistory(ctx, base, func(revision int64, changes []metastore.Change) error {
+	err = r.readHistory(ctx, base, func(revision int64, changes []recovery.Change) error {
 		for _, change := range changes {
 			object, isEntry := change.GetEntryObject()
 			if _, exists := slices.BinarySearch(packs, object); isEntry && !exists && !change.IsDeleted {
@@ -116,7 +117,7 @@ func (r Replayer) findLastReadableRevision(ctx context.Context, base metastore.D
 		return nil
 	})
 	if errors.Is(err, ErrLogGap) {
-		switch lost, err := findLostObjects(ctx, r.Store, metastore.PackObjectPrefix, slices.Collect(maps.Keys(missing))); {
+		switch lost, err := findLostObjects(ctx, r.Store, packmeta.PackObjectPrefix, slices.Collect(maps.Keys(missing))); {
 		case err != nil:
 			return 0, err
 		case len(lost) < len(missing): // A location has returned since the first listing.

@@ -9,7 +9,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -26,23 +29,23 @@ func (d RollbackDetector) CheckStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	storageID, err := d.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
+	storageID, err := d.Metastore.GetRecord(ctx, metaapi.StorageIDRecordName)
 	if err != nil {
 		return err
 	}
-	status, err := d.Metastore.ReadLogStatus(ctx)
+	status, err := d.Metastore.Recovery.ReadLogStatus(ctx)
 	if err = cmp.Or(err, status.Suspension); err != nil {
 		return err
 	}
 	err = d.checkStatus(ctx, string(storageID.Value), status, zones)
-	if errors.Is(err, metastore.ErrConflict) {
+	if errors.Is(err, metaapi.ErrConflict) {
 		return nil // A controller has extended the log meanwhile, which it does only after this check.
 	}
 	return err
 }
 
 // checkStatus returns ErrConflict if it found evidence, and status is no longer current.
-func (d RollbackDetector) checkStatus(ctx context.Context, storageID string, status metastore.LogStatus, zones storeZones) error {
+func (d RollbackDetector) checkStatus(ctx context.Context, storageID string, status recovery.LogStatus, zones storeZones) error {
 	evidence, err := d.findEvidence(ctx, storageID, status, zones)
 	if err != nil || evidence == "" {
 		return err
@@ -50,11 +53,11 @@ func (d RollbackDetector) checkStatus(ctx context.Context, storageID string, sta
 	return d.haltStore(ctx, status, evidence)
 }
 
-func (d RollbackDetector) haltStore(ctx context.Context, status metastore.LogStatus, evidence string) error {
-	return cmp.Or(d.Metastore.HaltOnLogEvidence(ctx, status, evidence), fmt.Errorf("%w: %s", metastore.ErrRolledBack, evidence))
+func (d RollbackDetector) haltStore(ctx context.Context, status recovery.LogStatus, evidence string) error {
+	return cmp.Or(d.Metastore.Recovery.HaltOnLogEvidence(ctx, status, evidence), fmt.Errorf("%w: %s", metaapi.ErrRolledBack, evidence))
 }
 
-func (d RollbackDetector) findEvidence(ctx context.Context, storageID string, status metastore.LogStatus, zones storeZones) (string, error) {
+func (d RollbackDetector) findEvidence(ctx context.Context, storageID string, status recovery.LogStatus, zones storeZones) (string, error) {
 	markers, err := listMarkers(ctx, d.Store, storageID, zones)
 	own := newHistory(storageID, status.StoreRevision, status.ID)
 	if index := slices.IndexFunc(markers, own.isFencedBy); index >= 0 {
@@ -64,7 +67,7 @@ func (d RollbackDetector) findEvidence(ctx context.Context, storageID string, st
 		return "", err
 	}
 	// A log that has not started must have no object in this generation.
-	objects, err := listLog(ctx, d.Store, status.ID, max(status.Revision, metastore.GetGenerationStart(status.StoreRevision))+1, zones)
+	objects, err := listLog(ctx, d.Store, status.ID, max(status.Revision, clusterview.GetGenerationStart(status.StoreRevision))+1, zones)
 	if err != nil {
 		return "", err
 	}
@@ -88,14 +91,14 @@ func (d RollbackDetector) differsFromHistory(ctx context.Context, object logObje
 	if err != nil || revision < object.last {
 		return err == nil, err
 	}
-	encoded, _, err := d.Metastore.ReadChanges(ctx, object.first-1, object.last, math.MaxInt)
-	if errors.Is(err, metastore.ErrCompacted) {
+	encoded, _, err := d.Metastore.Recovery.ReadChanges(ctx, object.first-1, object.last, math.MaxInt)
+	if errors.Is(err, metaapi.ErrCompacted) {
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	history, historyErr := metastore.DecodeChanges(encoded)
+	history, historyErr := recovery.DecodeChanges(encoded)
 	logged, err := object.readChanges(ctx, d.Store)
 	if err = errors.Join(historyErr, err); err != nil {
 		// The object is uploaded again, or covered by a longer one. Failing here would stop the log permanently.

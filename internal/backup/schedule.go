@@ -6,7 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -47,11 +49,11 @@ func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leaders
 func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Leadership) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	log, err := s.Metastore.ReadLogStatus(ctx)
+	log, err := s.Metastore.Recovery.ReadLogStatus(ctx)
 	if err = cmp.Or(err, log.Suspension); err != nil {
 		return err
 	}
-	backups, err := s.Metastore.ListBackups(ctx)
+	backups, err := s.Metastore.Recovery.ListBackups(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,11 +63,11 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 	}
 	var failedName string
 	if isDue {
-		if err := s.newRollbackDetector().CheckStore(ctx); errors.Is(err, metastore.ErrRolledBack) { // A backup also repairs lost locations.
+		if err := s.newRollbackDetector().CheckStore(ctx); errors.Is(err, metaapi.ErrRolledBack) { // A backup also repairs lost locations.
 			return err
 		}
 		var name string
-		if name, err = createWithPartSize(ctx, s.Metastore.RecoveryStore, s.Store, s.temporaryDirectory, defaultPartSize, true); err != nil {
+		if name, err = createWithPartSize(ctx, s.Metastore.Recovery, s.Store, s.temporaryDirectory, defaultPartSize, true); err != nil {
 			failedName = name
 		} else {
 			s.Logger.Info("metastore backup is complete", "backup", name)
@@ -77,7 +79,7 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 
 // hasLostCopies reports whether a restore from b and the log after it needs an object that has too few reachable copies,
 // while enough locations answer to store a new backup. That backup is the repair: it makes all of those objects unnecessary.
-func (s *Service) hasLostCopies(ctx context.Context, b metastore.Backup, log metastore.LogState) bool {
+func (s *Service) hasLostCopies(ctx context.Context, b recovery.Backup, log recovery.LogState) bool {
 	copies := listCopies(ctx, s.Store, b, log)
 	err := copies.checkCounts(s.Store.CopyCount())
 	if err == nil || copies.reachableCount < s.Store.CopyCount() {

@@ -20,7 +20,7 @@ func refuseRequest(context.Context, objstoretest.Operation, string) error {
 }
 
 func (l testLog) getOnlyBackupName() string {
-	backups, err := l.Metastore.ListBackups(l.t.Context())
+	backups, err := l.Metastore.Recovery.ListBackups(l.t.Context())
 	require.NoError(l.t, err)
 	require.Len(l.t, backups, 1)
 	return backups[0].Name

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -99,8 +101,8 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 		return 0
 	})
 	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*syncResponse, error) {
-		if request.Generation != metastore.GetRestoreGeneration(s.Views.GetView().Revision) {
-			return nil, metastore.ErrNotController
+		if request.Generation != clusterview.GetRestoreGeneration(s.Views.GetView().Revision) {
+			return nil, metaapi.ErrNotController
 		}
 		return &syncResponse{IsLogged: s.BackupInterval > 0}, s.syncAtInterval(ctx, request.Interval)
 	})
@@ -122,7 +124,7 @@ func (s *Service) syncAtInterval(ctx context.Context, interval time.Duration) er
 		result := s.nextFlush
 		s.mutex.Unlock()
 		if result == nil {
-			return metastore.ErrNotController
+			return metaapi.ErrNotController
 		}
 		if err := s.waitForFlush(ctx, result, interval); !errors.Is(err, errNoBaseBackup) {
 			return err
@@ -183,7 +185,7 @@ func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
 		}
 	}
 	last := s.swapNextFlush(nil)
-	last.err = metastore.ErrNotController
+	last.err = metaapi.ErrNotController
 	close(last.done)
 }
 
@@ -202,7 +204,7 @@ func (s *Service) swapNextFlush(next *flushResult) (previous *flushResult) {
 func (s *Service) flushOnTenantChanges(ctx context.Context) {
 	for view, err := s.Views.GetView(), error(nil); err == nil; notifyReceiver(s.flushRequests) {
 		previous := view.TenantsRevision
-		view, err = s.Views.WaitUntil(ctx, func(view *metastore.View) bool { return view.TenantsRevision != previous })
+		view, err = s.Views.WaitUntil(ctx, func(view *clusterview.View) bool { return view.TenantsRevision != previous })
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -18,7 +18,7 @@ func formatStopMarkerName(logID string, revision int64) string {
 
 // putStopMarker uploads the marker of a stopped log once per term. It fails while a restore could take the log for complete.
 // Otherwise the next flush retries a failed upload, so that garbage collection can free a full bucket.
-func (w *logWriter) putStopMarker(ctx context.Context, status metastore.LogStatus) error {
+func (w *logWriter) putStopMarker(ctx context.Context, status recovery.LogStatus) error {
 	name := formatStopMarkerName(status.ID, status.GetStateRevision())
 	if name == w.stopMarkerName {
 		return nil

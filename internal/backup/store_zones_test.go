@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -34,7 +34,7 @@ func TestNewControllerContinuesTheLogWithoutOneZone(t *testing.T) {
 
 	_, err := l.Store.Put(ctx, formatLogObjectName(l.expected.ID, l.expected.Revision+50, l.expected.Revision+60), nil)
 	require.NoError(t, err)
-	require.ErrorIs(t, flushWithout(0, 1), metastore.ErrRolledBack)
+	require.ErrorIs(t, flushWithout(0, 1), metaapi.ErrRolledBack)
 }
 
 func TestLogContinuesInOneOfTwoZonesOnlyAfterTheOtherIsRemoved(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -172,7 +173,7 @@ func (e *Executor) runMerges(ctx context.Context, memory *arena, job *compactorc
 	return slices.Concat(outputs...), nil
 }
 
-func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*metastore.Pack, error) {
+func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*packmeta.Pack, error) {
 	if len(uploads) == 0 {
 		return nil, nil
 	}
@@ -184,7 +185,7 @@ func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*metas
 	if err := failpoint.Hit("compactor/before-upload"); err != nil {
 		return nil, err
 	}
-	packs := make([]*metastore.Pack, len(uploads))
+	packs := make([]*packmeta.Pack, len(uploads))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(uploadConcurrency)
 	for index, upload := range uploads {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/storage/segment/segmenttest"
@@ -20,12 +20,12 @@ func encodeInput(t *testing.T, rows *batch.Batch) loadedInput {
 	t.Helper()
 	data, info, err := new(segment.Writer).AppendSegment(nil, rows)
 	require.NoError(t, err)
-	description := newOutput(metastore.Segment{}, metastore.TierWriter, info, nil).Segment
+	description := newOutput(packmeta.Segment{}, packmeta.TierWriter, info, nil).Segment
 	return loadedInput{Input: new(compactorclient.NewInput(0, 0, &description)), data: data}
 }
 
 // requireBoundedOutputs checks that the outputs of a merge are valid, hold all rows, and take less than margin bytes more than the inputs.
-func requireBoundedOutputs(t *testing.T, tier metastore.Tier, margin int64, inputs ...loadedInput) {
+func requireBoundedOutputs(t *testing.T, tier packmeta.Tier, margin int64, inputs ...loadedInput) {
 	t.Helper()
 	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
 	executor.outputMargin = margin
@@ -49,9 +49,9 @@ func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
 	wide := encodeInput(t, segmenttest.NewConstantBatch(32, 1024, strings.Repeat("n", 1020), []byte("x")))
 	inputs = append(inputs, wide)
 	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
-	_, err := executor.mergeInputs(t.Context(), nil, &compactorclient.Merge{Tier: metastore.TierMinute}, inputs)
+	_, err := executor.mergeInputs(t.Context(), nil, &compactorclient.Merge{Tier: packmeta.TierMinute}, inputs)
 	require.ErrorIs(t, err, segment.ErrMetadataTooLarge, "the merge stops before it builds the metadata")
-	requireBoundedOutputs(t, metastore.TierMinute, defaultOutputMargin, inputs...)
+	requireBoundedOutputs(t, packmeta.TierMinute, defaultOutputMargin, inputs...)
 }
 
 func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
@@ -66,5 +66,5 @@ func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
 	for row := range rows.Times {
 		rows.Times[row] += firstMidnight + int64(row%dayCount)*day
 	}
-	requireBoundedOutputs(t, metastore.TierFinal, 1<<20, encodeInput(t, rows))
+	requireBoundedOutputs(t, packmeta.TierFinal, 1<<20, encodeInput(t, rows))
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // sharedPackSize is the size at which a pack of small segments is closed.
@@ -13,15 +13,15 @@ const sharedPackSize = 32 << 20
 
 // Output is a segment that is not in a pack yet.
 type Output struct {
-	metastore.Segment
-	Tier metastore.Tier
+	packmeta.Segment
+	Tier packmeta.Tier
 	// parts hold the bytes of the segment.
 	parts [][]byte
 }
 
 // Upload is a pack without a name and locations, and the bytes of its segments.
 type Upload struct {
-	*metastore.Pack
+	*packmeta.Pack
 	parts [][]byte
 }
 
@@ -36,7 +36,7 @@ func LayOutPacks(outputs []Output) []*Upload {
 	for _, output := range outputs {
 		upload := shared
 		if isStandalone := output.Size >= compactorclient.StandaloneSize; isStandalone || shared == nil || shared.Tier != output.Tier || shared.Size >= sharedPackSize {
-			upload = &Upload{Pack: &metastore.Pack{Tier: output.Tier}}
+			upload = &Upload{Pack: &packmeta.Pack{Tier: output.Tier}}
 			uploads = append(uploads, upload)
 			if !isStandalone {
 				shared = upload

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -118,7 +118,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	merger, dayRanges := e.mergers.pop(), []segment.DayRange{{First: math.MinInt64, Last: math.MaxInt64}}
 	if total.RowCount == 0 {
 		dayRanges = nil
-	} else if merge.Tier != metastore.TierMinute && segment.NeedsDaySplit(total.RowCount, total.MinTime, total.MaxTime) {
+	} else if merge.Tier != packmeta.TierMinute && segment.NeedsDaySplit(total.RowCount, total.MinTime, total.MaxTime) {
 		if dayRanges, err = merger.SplitDays(ctx, sources); err != nil {
 			return nil, err
 		}
@@ -137,7 +137,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	for _, days := range dayRanges {
 		main, outliers := mergeOutput{arenaWriter{memory: memory}, &remainingSize}, mergeOutput{arenaWriter{memory: memory}, &remainingSize}
 		result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
-			IsIntermediate: merge.Tier == metastore.TierMinute, IsCompressed: e.compressesPacks, ClusterBy: merge.ClusterBy, Days: &days, Outliers: &outliers,
+			IsIntermediate: merge.Tier == packmeta.TierMinute, IsCompressed: e.compressesPacks, ClusterBy: merge.ClusterBy, Days: &days, Outliers: &outliers,
 			RequestIDs: &requestIDs, ReserveMemory: reserveMemory,
 		})
 		if err != nil {
@@ -168,7 +168,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 }
 
 // newOutput completes s with what the encoder reports about parts.
-func newOutput(s metastore.Segment, tier metastore.Tier, info segment.Info, parts [][]byte) Output {
+func newOutput(s packmeta.Segment, tier packmeta.Tier, info segment.Info, parts [][]byte) Output {
 	s.Size, s.FooterSize, s.RowCount, s.Checksum = info.Size, info.FooterSize, info.RowCount, info.Checksum
 	s.MinTime, s.MaxTime = info.MinTime, info.MaxTime
 	return Output{Segment: s, Tier: tier, parts: parts}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
@@ -24,7 +24,7 @@ type timeSpan struct {
 }
 
 // mergeSpans merges a file for each of spans, and checks that the outputs hold each row once.
-func mergeSpans(t *testing.T, tier metastore.Tier, spans ...timeSpan) []Output {
+func mergeSpans(t *testing.T, tier packmeta.Tier, spans ...timeSpan) []Output {
 	t.Helper()
 	var inputs []loadedInput
 	var expected, actual []int64
@@ -36,7 +36,7 @@ func mergeSpans(t *testing.T, tier metastore.Tier, spans ...timeSpan) []Output {
 		}
 		data, info, err := new(segment.Writer).AppendSegment(nil, &batch.Batch{RowCount: span.rowCount, Times: column.Ints, Columns: []batch.Column{column}})
 		require.NoError(t, err)
-		description := newOutput(metastore.Segment{}, metastore.TierWriter, info, nil).Segment
+		description := newOutput(packmeta.Segment{}, packmeta.TierWriter, info, nil).Segment
 		inputs, expected = append(inputs, loadedInput{Input: new(compactorclient.NewInput(0, 0, &description)), data: data}), append(expected, column.Ints...)
 	}
 	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
@@ -61,7 +61,7 @@ func TestMergeWritesAFileForEachEventDay(t *testing.T) {
 		"unordered backfill": {{0, 3 * day, 15_000}, {0, 3 * day, 15_000}},
 		"late files":         {{2 * day, 3 * day, 10_000}, {day, day + hour, 10_000}, {-9 * day, -8 * day, 10_000}},
 	} {
-		outputs := mergeSpans(t, metastore.TierHour, spans...)
+		outputs := mergeSpans(t, packmeta.TierHour, spans...)
 		require.Len(t, outputs, 3, name)
 		for _, output := range outputs {
 			require.Equal(t, output.MinTime/day, output.MaxTime/day, name)
@@ -70,12 +70,12 @@ func TestMergeWritesAFileForEachEventDay(t *testing.T) {
 }
 
 func TestMergeSeparatesTheOutliersOfADay(t *testing.T) {
-	outputs := mergeSpans(t, metastore.TierFinal, timeSpan{0, hour, 10_000}, timeSpan{2 * day, 2*day + hour, 10_000}, timeSpan{0, 3 * day, 300})
+	outputs := mergeSpans(t, packmeta.TierFinal, timeSpan{0, hour, 10_000}, timeSpan{2 * day, 2*day + hour, 10_000}, timeSpan{0, 3 * day, 300})
 	require.Len(t, outputs, 4)
 }
 
 func TestMergeDoesNotSplitIntoSmallOrIntermediateFiles(t *testing.T) {
-	require.Len(t, mergeSpans(t, metastore.TierFinal, timeSpan{-hour, hour, 30_000}), 1, "across midnight")
-	require.Len(t, mergeSpans(t, metastore.TierMinute, timeSpan{0, 3 * day, 30_000}), 1)
-	require.Len(t, mergeSpans(t, metastore.TierFinal, timeSpan{0, 1000 * day, 30_000}), 3)
+	require.Len(t, mergeSpans(t, packmeta.TierFinal, timeSpan{-hour, hour, 30_000}), 1, "across midnight")
+	require.Len(t, mergeSpans(t, packmeta.TierMinute, timeSpan{0, 3 * day, 30_000}), 1)
+	require.Len(t, mergeSpans(t, packmeta.TierFinal, timeSpan{0, 1000 * day, 30_000}), 3)
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
@@ -23,7 +23,7 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if !replay.Record.Tenant.IsZero() && header.Tenant != replay.Record.Tenant {
 		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", header.Tenant, replay.Record.Tenant)
 	}
-	upload := &Upload{Pack: &metastore.Pack{Tier: metastore.TierWriter}}
+	upload := &Upload{Pack: &packmeta.Pack{Tier: packmeta.TierWriter}}
 	for _, output := range outputs {
 		upload.addOutput(output)
 	}
@@ -47,7 +47,7 @@ func encodeRecord(payload []byte) (outputs []Output, header batch.Header, err er
 		err = segment.ErrNoRows
 	}
 	for _, info := range infos {
-		outputs = append(outputs, newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, [][]byte{data[:info.Size]}))
+		outputs = append(outputs, newOutput(packmeta.Segment{Tenant: record.Tenant, Table: record.Table}, packmeta.TierWriter, info, [][]byte{data[:info.Size]}))
 		data = data[info.Size:]
 	}
 	return outputs, record.Header, err

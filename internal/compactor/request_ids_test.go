@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/storage/segment/segmenttest"
@@ -26,7 +26,7 @@ func encodeRequest(t *testing.T, random *rand.Rand, anchorTime, rowTime int64, r
 	return segment.RequestQuery{ID: header.RequestID, MinAnchorTime: anchorTime, MaxAnchorTime: anchorTime}, outputs
 }
 
-func mergeOutputs(t *testing.T, tier metastore.Tier, files []Output) []Output {
+func mergeOutputs(t *testing.T, tier packmeta.Tier, files []Output) []Output {
 	inputs := make([]loadedInput, len(files))
 	for index, file := range files {
 		inputs[index] = loadedInput{Input: new(compactorclient.NewInput(0, 0, &file.Segment)), data: slices.Concat(file.parts...)}
@@ -70,7 +70,7 @@ func TestRequestIDsSurviveEveryTierWhateverBecomesOfTheirRows(t *testing.T) {
 		request, outputs := encodeRequest(t, random, anchorTime, rowTime, rowCount)
 		requests, files = append(requests, request), append(files, outputs...)
 	}
-	for tier := metastore.TierMinute; tier <= metastore.TierFinal; tier++ {
+	for tier := packmeta.TierMinute; tier <= packmeta.TierFinal; tier++ {
 		files = mergeOutputs(t, tier, files)
 		requireEachRequestIDOnce(t, requests, files)
 	}
@@ -82,10 +82,10 @@ func TestRowlessFilesMergeWithEachOtherAndIntoFilesOfTheirTime(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	first, firstFiles := encodeRequest(t, random, firstMidnight, 0, 0)
 	second, secondFiles := encodeRequest(t, random, firstMidnight+1, 0, 0)
-	files := mergeOutputs(t, metastore.TierMinute, slices.Concat(firstFiles, secondFiles))
+	files := mergeOutputs(t, packmeta.TierMinute, slices.Concat(firstFiles, secondFiles))
 	require.Len(t, files, 1)
 	third, thirdFiles := encodeRequest(t, random, firstMidnight, firstMidnight, 1)
-	files = mergeOutputs(t, metastore.TierHour, slices.Concat(files, thirdFiles))
+	files = mergeOutputs(t, packmeta.TierHour, slices.Concat(files, thirdFiles))
 	require.Len(t, files, 1)
 	requireEachRequestIDOnce(t, []segment.RequestQuery{first, second, third}, files)
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -73,7 +73,7 @@ func (t *term) sampleBacklog(ctx context.Context) error {
 			defer cancel()
 			if status, err := t.Queue.Status(ctx, partition.ID); err != nil {
 				unavailableCount.Add(1)
-			} else if partition.Kind != metastore.PartitionClaims {
+			} else if partition.Kind != clusterview.PartitionClaims {
 				updated[index] = updated[index].add(status, time.Now())
 			}
 			return nil

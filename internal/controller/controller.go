@@ -19,6 +19,8 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -49,7 +51,7 @@ type Entries interface {
 // Views provides the cluster's configuration. [metastore.Watcher] implements it.
 type Views interface {
 	maintenance.Views
-	WaitForRevision(ctx context.Context, revision int64) (*metastore.View, error)
+	WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error)
 }
 
 // Compactors runs jobs and replays. [compactorclient.Client] implements it.
@@ -102,7 +104,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 		if t := c.current.Load(); t != nil {
 			return t.getHealth(ctx), nil
 		}
-		return nil, metastore.ErrNotController
+		return nil, metaapi.ErrNotController
 	})
 	registerProblemGauge(n.Metrics, func() []api.Problem {
 		if t := c.current.Load(); t != nil {

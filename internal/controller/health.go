@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // getHealth probes the object store, and adds the problems of the tasks.
@@ -25,7 +25,7 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 			severity = api.SeverityError
 		}
 		problems = append(problems, api.NewProblem("records_quarantined", severity,
-			"%d acknowledged requests are stored but not visible yet, because %s, is an uncommitted pointer, or is still being looked up", counts.DeferredClaims, metastore.ReasonClaimDeferred))
+			"%d acknowledged requests are stored but not visible yet, because %s, is an uncommitted pointer, or is still being looked up", counts.DeferredClaims, packmeta.ReasonClaimDeferred))
 	}
 	if count := counts.Quarantined - counts.DeferredClaims; count > 0 {
 		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because a writer could not encode them", count))

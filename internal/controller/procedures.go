@@ -8,14 +8,14 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 )
 
 // DropDuplicatePointers calls [quarantine.Manager.DropDuplicatePointers] in the current term.
 func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclient.Claimer) error {
 	t := c.current.Load()
 	if t == nil {
-		return metastore.ErrNotController
+		return metaapi.ErrNotController
 	}
 	return t.quarantine.DropDuplicatePointers(ctx, finder)
 }
@@ -24,7 +24,7 @@ func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclie
 func (c *Controller) serveDowntimeCredit(ctx context.Context, limit *time.Duration) (*time.Duration, error) {
 	t := c.current.Load()
 	if t == nil {
-		return nil, metastore.ErrNotController
+		return nil, metaapi.ErrNotController
 	}
 	maxCredit, err := t.clock.CreditDowntime(ctx, *limit)
 	return &maxCredit, err
@@ -34,7 +34,7 @@ func (c *Controller) serveDowntimeCredit(ctx context.Context, limit *time.Durati
 func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalogclient.WithheldDecision) (*int, error) {
 	t := c.current.Load()
 	if t == nil {
-		return nil, metastore.ErrNotController
+		return nil, metaapi.ErrNotController
 	}
 	return t.quarantine.ResolveWithheld(ctx, decision)
 }
@@ -43,7 +43,7 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 func (c *Controller) serveForcedCompaction(ctx context.Context, _ *struct{}) (*struct{}, error) {
 	t := c.current.Load()
 	if t == nil {
-		return nil, metastore.ErrNotController
+		return nil, metaapi.ErrNotController
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -11,7 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 type countedEntries struct {
@@ -20,7 +20,7 @@ type countedEntries struct {
 }
 
 func (e countedEntries) GetCounts() catalogclient.Counts {
-	return catalogclient.Counts{Entries: [metastore.TierCount]int{e.entryCount}}
+	return catalogclient.Counts{Entries: [packmeta.TierCount]int{e.entryCount}}
 }
 
 func TestSlowSweepStretchesItsPauseOnlyInALargeCluster(t *testing.T) {

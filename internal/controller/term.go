@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -34,6 +35,7 @@ const (
 type termStore struct {
 	*metastore.Client
 	*metastore.Leadership
+	recovery.Store
 }
 
 // term is one period as the controller. It builds the tasks and runs them.
@@ -54,7 +56,7 @@ type term struct {
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
-	store := termStore{c.Metastore, leadership}
+	store := termStore{c.Metastore, leadership, c.Metastore.Recovery}
 	swapper := swap.NewSwapper(store, c.Entries, c.Views)
 	t := &term{
 		Controller: c, lifetime: lifetime, health: health.NewRegistry(c.Logger, c.metrics.errors),

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
 	"github.com/zorvane/zorvane/internal/gateway/queryapi"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -69,11 +70,11 @@ func newTestCluster(t testing.TB) *testCluster {
 		Ingest: ingestapi.Config{RequestMemoryMiB: 256, SharedRateMiB: 8, OverflowRateMiB: 64, OverflowBacklogMiB: 2048},
 		Query:  queryapi.Config{ReplyMemoryMiB: 256, ExportMemoryMiB: 256},
 	}
-	var partitions []metastore.Partition
+	var partitions []clusterview.Partition
 	for index := range sharedCount + overflowCount {
-		partition := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: fmt.Sprint("writer-", index/3)}
+		partition := clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive, Owner: fmt.Sprint("writer-", index/3)}
 		if index >= sharedCount {
-			partition.Kind = metastore.PartitionOverflow
+			partition.Kind = clusterview.PartitionOverflow
 		}
 		for member := range partition.Members {
 			partition.Members[member] = fmt.Sprint("queue-", (index+1+member)%3)

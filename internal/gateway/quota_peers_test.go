@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/quota"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -24,7 +24,7 @@ func TestGatewaysWithUnexpiredLeasesShareOneQuota(t *testing.T) {
 func checkQuotaBesideCrashedGateways(t *testing.T, isLive bool) {
 	c := newTestCluster(t)
 	var servers []*Server
-	var nodes []metastore.Node
+	var nodes []clusterview.Node
 	for index := range 2 {
 		n, storeClient := nodetest.Start(t, Role, fmt.Sprint("gateway-", index)), metastoretest.Connect(t, c.metastore)
 		server := NewServer(n, c.config, Dependencies{
@@ -33,11 +33,11 @@ func checkQuotaBesideCrashedGateways(t *testing.T, isLive bool) {
 		server.ingestAPI.Quotas.CallTimeout = waitTimeout
 		servers = append(servers, server)
 		// Every call to a node without a URL fails.
-		nodes = append(nodes, metastore.Node{Name: n.Name, Role: Role, URL: n.URL, IsLive: isLive},
-			metastore.Node{Name: fmt.Sprint("crashed-", index), Role: Role, IsLive: isLive})
+		nodes = append(nodes, clusterview.Node{Name: n.Name, Role: Role, URL: n.URL, IsLive: isLive},
+			clusterview.Node{Name: fmt.Sprint("crashed-", index), Role: Role, IsLive: isLive})
 	}
 	for _, server := range servers {
-		server.applyView(metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes}))
+		server.applyView(clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: nodes}))
 	}
 	limits := tenant.Limits{IngestEventsPerSecond: 1}.WithDefaults()
 	for tenantIndex := range 40 {

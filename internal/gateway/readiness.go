@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
@@ -95,7 +95,7 @@ func (s *Server) checkNodeReady(ctx context.Context) error {
 
 // checkQueryPath returns nil if new events can become visible.
 func (s *Server) checkQueryPath() error {
-	if !slices.ContainsFunc(s.Views.GetView().Partitions, func(p metastore.Partition) bool { return p.Owner != "" }) {
+	if !slices.ContainsFunc(s.Views.GetView().Partitions, func(p clusterview.Partition) bool { return p.Owner != "" }) {
 		return errors.New("no partition is assigned to a writer")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)

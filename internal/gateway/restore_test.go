@@ -13,8 +13,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -30,12 +32,12 @@ func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
 	for path, method := range map[string]string{"second": http.MethodPut, "first/keys": http.MethodPost, "first": http.MethodDelete} {
 		gateway.send(t, method, "/admin/v1/tenants/"+path, testAdminToken, []byte("{}")).requireError(t, http.StatusServiceUnavailable, "restore_unfinished")
 	}
-	require.NoError(t, gateway.Metastore.FinishRestore(t.Context(), true, nil))
+	require.NoError(t, gateway.Metastore.Recovery.FinishRestore(t.Context(), true, nil))
 	c.createTenant("second", nil)
 }
 
 func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
-	for syncErr, expected := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, metastore.ErrBackupsDisabled: http.StatusOK} {
+	for syncErr, expected := range map[error]int{metaapi.ErrNotController: http.StatusServiceUnavailable, recovery.ErrBackupsDisabled: http.StatusOK} {
 		c := newTestCluster(t)
 		c.startGateways(1)
 		c.createTenant("first", map[string]any{"retention": "1h"})
@@ -54,9 +56,9 @@ func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 	t.Parallel()
 	for syncErr, expectedStatuses := range map[error][]int{
-		metastore.ErrNotController:   {http.StatusServiceUnavailable, http.StatusServiceUnavailable},
-		metastore.ErrBackupsDisabled: {http.StatusOK, http.StatusNotFound},
-		nil:                          {http.StatusOK, http.StatusNotFound},
+		metaapi.ErrNotController:    {http.StatusServiceUnavailable, http.StatusServiceUnavailable},
+		recovery.ErrBackupsDisabled: {http.StatusOK, http.StatusNotFound},
+		nil:                         {http.StatusOK, http.StatusNotFound},
 	} {
 		c := newTestCluster(t)
 		c.startGateways(1)
@@ -79,7 +81,7 @@ func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 
 func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 	t.Parallel()
-	for syncErr, expectedKeyCount := range map[error]int{metastore.ErrNotController: 0, metastore.ErrBackupsDisabled: 1, nil: 1} {
+	for syncErr, expectedKeyCount := range map[error]int{metaapi.ErrNotController: 0, recovery.ErrBackupsDisabled: 1, nil: 1} {
 		c := newTestCluster(t)
 		c.startGateways(1)
 		c.createTenant("first", nil)
@@ -122,7 +124,7 @@ func TestDelayedKeyCreationGivesNoKeyToARecreatedTenant(t *testing.T) {
 func addUnreachableNode(t *testing.T, c *testCluster, role, name string) {
 	store := metastoretest.Connect(t, c.metastore)
 	defer store.Register(&node.Node{Name: name, Role: role, URL: "https://127.0.0.1:0"}).Close()
-	_, err := store.WatchView("").WaitUntil(t.Context(), func(view *metastore.View) bool {
+	_, err := store.WatchView("").WaitUntil(t.Context(), func(view *clusterview.View) bool {
 		_, exists := view.GetNode(name)
 		return exists
 	})
@@ -131,7 +133,7 @@ func addUnreachableNode(t *testing.T, c *testCluster, role, name string) {
 
 func TestFailedRevocationNamesTheUnconfirmedNodes(t *testing.T) {
 	t.Parallel()
-	for syncErr, expectedStatus := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusNotFound} {
+	for syncErr, expectedStatus := range map[error]int{metaapi.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusNotFound} {
 		c := newTestCluster(t)
 		c.startGateways(1)
 		c.createTenant("first", nil)
@@ -151,7 +153,7 @@ func TestFailedRevocationNamesTheUnconfirmedNodes(t *testing.T) {
 
 func TestQueueNodeIsRemovedOnlyIfNoRestoreNeedsIt(t *testing.T) {
 	t.Parallel()
-	for syncErr, expected := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusOK} {
+	for syncErr, expected := range map[error]int{metaapi.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusOK} {
 		c := newTestCluster(t)
 		c.syncErr = syncErr
 		c.startGateways(1)
@@ -159,7 +161,7 @@ func TestQueueNodeIsRemovedOnlyIfNoRestoreNeedsIt(t *testing.T) {
 			addUnreachableNode(t, c, role, role)
 			_, err := c.gateways[0].Views.Refresh(t.Context())
 			require.NoError(t, err)
-			_, err = c.gateways[0].Views.WaitUntil(t.Context(), func(view *metastore.View) bool {
+			_, err = c.gateways[0].Views.WaitUntil(t.Context(), func(view *clusterview.View) bool {
 				n, _ := view.GetNode(role)
 				return !n.IsLive
 			})
@@ -193,7 +195,7 @@ func connectEtcd(t *testing.T, c *testCluster) *clientv3.Client {
 func TestVersionIsRaisedOnlyIfARestoreKeepsIt(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.syncErr = metastore.ErrNotController
+	c.syncErr = metaapi.ErrNotController
 	c.startGateways(1)
 	raiseVersion := func(expectedCode string) {
 		body := fmt.Appendf(nil, `{"version":%d}`, release.MaxClusterVersion)
@@ -245,7 +247,7 @@ func startQueueView(t *testing.T, c *testCluster, name string) {
 func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.syncErr = metastore.ErrNotController
+	c.syncErr = metaapi.ErrNotController
 	c.startGateways(1)
 	_, err := c.gateways[0].Metastore.PutTenant(t.Context(), "acme", tenant.Limits{})
 	require.NoError(t, err)
@@ -260,7 +262,7 @@ func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
 	keys, err := c.gateways[0].Metastore.ListKeys(t.Context(), "acme")
 	require.NoError(t, err)
 	require.Empty(t, keys)
-	for _, c.syncErr = range []error{nil, metastore.ErrBackupsDisabled} {
+	for _, c.syncErr = range []error{nil, recovery.ErrBackupsDisabled} {
 		require.Equal(t, http.StatusCreated, createKey().status)
 	}
 }
@@ -294,7 +296,7 @@ func TestLaterKeyNeedsNoController(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	c.createTenant("acme", nil) // The fake change log leaves no record in the metastore, like a log that has restarted.
-	c.syncErr = metastore.ErrNotController
+	c.syncErr = metaapi.ErrNotController
 	gateway := c.gateways[0]
 	createKey := func() reply {
 		return gateway.send(t, http.MethodPost, "/admin/v1/tenants/acme/keys", testAdminToken, []byte(`{"scopes": ["ingest"]}`))

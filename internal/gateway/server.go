@@ -24,6 +24,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/gateway/queryapi"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -146,7 +147,8 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
 	admin := adminapi.New(n, adminapi.Dependencies{
 		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,
-		Views: s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog,
+		Recovery: s.Metastore.Recovery,
+		Views:    s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog,
 		Meters: s.meters, GetShard: s.getShard, RefreshView: s.authenticator.RefreshView,
 	})
 	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DashboardStore))
@@ -173,7 +175,7 @@ func (s *Server) followView(ctx context.Context) {
 	}
 }
 
-func (s *Server) applyView(view *metastore.View) {
+func (s *Server) applyView(view *clusterview.View) {
 	self, _ := view.GetNode(s.node.Name)
 	s.drain.setMarked(self.IsDraining)
 	s.ingestAPI.ApplyView(view)

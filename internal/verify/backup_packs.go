@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -18,7 +20,7 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 	if err != nil {
 		return nil, err
 	}
-	backups, err := v.client.ListBackups(ctx)
+	backups, err := v.client.Recovery.ListBackups(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -40,12 +42,12 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 		return nil, err
 	}
 	// A backup may have been pruned since, and a restore can bring back the record of one that was pruned before.
-	if backups, err = v.client.ListBackups(ctx); err != nil {
+	if backups, err = v.client.Recovery.ListBackups(ctx); err != nil {
 		return nil, err
 	}
 	if v.ListStoredBackups != nil {
 		if names, err := v.ListStoredBackups(ctx, v.objects); err == nil {
-			backups = slices.DeleteFunc(backups, func(b metastore.Backup) bool { return !slices.Contains(names, b.Name) })
+			backups = slices.DeleteFunc(backups, func(b recovery.Backup) bool { return !slices.Contains(names, b.Name) })
 		}
 	}
 	packs = metastore.ListBackupPacks(records, backups)
@@ -53,11 +55,11 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 }
 
 // checkBackupPack checks the copies of pack at locations. unlisted has the locations that may hold others.
-func (v *verifier) checkBackupPack(ctx context.Context, pack metastore.ReplacedObject, locations, unlisted []string) (problems []Problem, err error) {
+func (v *verifier) checkBackupPack(ctx context.Context, pack packmeta.ReplacedObject, locations, unlisted []string) (problems []Problem, err error) {
 	if pack.Size > 0 {
 		// The whole object is checked as one file, which cannot be decoded.
-		entry := metastore.Entry{Pack: &metastore.Pack{
-			Object: pack.Object, Locations: locations, Size: pack.Size, Segments: []metastore.Segment{{Size: pack.Size, Checksum: pack.Checksum}},
+		entry := packmeta.Entry{Pack: &packmeta.Pack{
+			Object: pack.Object, Locations: locations, Size: pack.Size, Segments: []packmeta.Segment{{Size: pack.Size, Checksum: pack.Checksum}},
 		}}
 		depth := v.Depth
 		if depth == DepthDecode {
@@ -86,13 +88,13 @@ func (v *verifier) checkBackupPack(ctx context.Context, pack metastore.ReplacedO
 
 // locateCopies returns the locations of each of packs, and the locations whose listing failed. It lists every location, because
 // a repair does not update the locations in a garbage record.
-func (v *verifier) locateCopies(ctx context.Context, packs map[string]metastore.ReplacedObject) (locationsByObject map[string][]string, unlisted []string) {
+func (v *verifier) locateCopies(ctx context.Context, packs map[string]packmeta.ReplacedObject) (locationsByObject map[string][]string, unlisted []string) {
 	if len(packs) == 0 {
 		return nil, nil
 	}
 	locationsByObject = make(map[string][]string, len(packs))
 	for _, location := range v.objects.Locations() {
-		if err := v.objects.List(ctx, location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+		if err := v.objects.List(ctx, location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
 			if _, isNamed := packs[info.Name]; isNamed {
 				locationsByObject[info.Name] = append(locationsByObject[info.Name], location)
 			}

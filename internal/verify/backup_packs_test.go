@@ -19,7 +19,7 @@ func TestCopiesOfAPackThatOnlyABackupNamesAreCounted(t *testing.T) {
 	object := c.Commit(file).Object
 	// The controller does not know this store, and so does not repair it.
 	store, backends := objstoretest.NewStore(3)
-	name, err := backup.Create(ctx, c.Metastore.RecoveryStore, store, t.TempDir())
+	name, err := backup.Create(ctx, c.Metastore.Recovery, store, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, c.Metastore.DeleteTenant(ctx, "acme"))
 	c.StartCatalog()

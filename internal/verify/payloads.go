@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -19,7 +19,7 @@ const queueTimeout = 10 * time.Second
 
 // CheckPayloads returns a problem for each pointer in the queue whose record lacks intact copies. It reads the queue only if the
 // cluster has used the bulk path.
-func CheckPayloads(ctx context.Context, view *metastore.View, client queue.Client, objects *objstore.Store) (problems []Problem, err error) {
+func CheckPayloads(ctx context.Context, view *clusterview.View, client queue.Client, objects *objstore.Store) (problems []Problem, err error) {
 	if view.PayloadEpochs.Current == 0 && !hasPayloads(ctx, objects) {
 		return nil, nil
 	}
@@ -27,7 +27,7 @@ func CheckPayloads(ctx context.Context, view *metastore.View, client queue.Clien
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims || partition.State == metastore.PartitionCreating {
+		if partition.Kind == clusterview.PartitionClaims || partition.State == clusterview.PartitionCreating {
 			continue
 		}
 		group.Go(func() error {

@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -101,7 +103,7 @@ type Replica interface {
 	metastore.EntryIndex
 	Run(ctx context.Context)
 	GetVersion() catalogclient.Version
-	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 type verifier struct {
@@ -194,7 +196,7 @@ func (v *verifier) checkEntries(ctx context.Context) (*Report, error) {
 	var mutex sync.Mutex // guards report.Problems
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
-	for _, entry := range slices.Collect(v.replica.Entries(metastore.TierWriter, metastore.TierFinal)) {
+	for _, entry := range slices.Collect(v.replica.Entries(packmeta.TierWriter, packmeta.TierFinal)) {
 		report.EntryCount++
 		for _, s := range entry.LiveSegments {
 			report.FileCount, report.RowCount, report.ByteCount = report.FileCount+1, report.RowCount+s.RowCount, report.ByteCount+s.Size
@@ -216,21 +218,21 @@ func (v *verifier) checkEntries(ctx context.Context) (*Report, error) {
 }
 
 func (v *verifier) findForeignOwners(ctx context.Context, location string) (problems []Problem, err error) {
-	markers, err := v.objects.ListNames(ctx, location, metastore.OwnerPrefix)
+	markers, err := v.objects.ListNames(ctx, location, metaapi.OwnerPrefix)
 	if err != nil {
 		return nil, err
 	}
 	// The record is read second, because the controller writes it first.
-	record, err := v.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	record, err := v.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 	for _, marker := range markers {
-		if marker != metastore.OwnerPrefix+string(record.Value) {
+		if marker != metaapi.OwnerPrefix+string(record.Value) {
 			problems = append(problems, Problem{Kind: KindForeign, Object: marker, Location: location, Detail: "another cluster has used this bucket: check --metastore and --object-bucket"})
 		}
 	}
 	return problems, err
 }
 
-func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Problem, error) {
+func (v *verifier) checkEntry(ctx context.Context, entry packmeta.Entry) ([]Problem, error) {
 	var problems []Problem
 	for _, location := range entry.Locations {
 		if kind, err := v.checkCopy(ctx, entry, location, v.Depth); err != nil {
@@ -264,7 +266,7 @@ func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Pro
 
 // removeDamagedCopies deletes the corrupt copies among problems and overwrites the unreadable ones, if another copy
 // has all of its checksums. It adds what it did to problems.
-func (v *verifier) removeDamagedCopies(ctx context.Context, entry metastore.Entry, problems []Problem) error {
+func (v *verifier) removeDamagedCopies(ctx context.Context, entry packmeta.Entry, problems []Problem) error {
 	intactIndex := slices.IndexFunc(entry.Locations, func(location string) bool {
 		if slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Location == location }) {
 			return false
@@ -293,7 +295,7 @@ func (v *verifier) removeDamagedCopies(ctx context.Context, entry metastore.Entr
 }
 
 // checkCopy returns the first defect of the copy at location.
-func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, location string, depth Depth) (Kind, error) {
+func (v *verifier) checkCopy(ctx context.Context, entry packmeta.Entry, location string, depth Depth) (Kind, error) {
 	size, err := v.objects.Stat(ctx, location, entry.Object)
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
@@ -328,7 +330,7 @@ func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, locatio
 	return "", nil
 }
 
-func checkSegment(file []byte, s *metastore.Segment, depth Depth) error {
+func checkSegment(file []byte, s *packmeta.Segment, depth Depth) error {
 	if err := checkChecksum(file, s.Checksum); err != nil || depth != DepthDecode {
 		return err
 	}
@@ -349,7 +351,7 @@ func checkChecksum(data []byte, expected uint32) error {
 
 func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string, error) {
 	var orphans []string
-	err := v.objects.List(ctx, location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+	err := v.objects.List(ctx, location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
 		if _, hasEntry := v.replica.GetEntry(info.Name); !hasEntry {
 			orphans = append(orphans, info.Name)
 		}

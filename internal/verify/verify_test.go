@@ -10,7 +10,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
@@ -35,7 +36,7 @@ func TestEachDepthFindsItsDefects(t *testing.T) {
 	misdescribed := c.Commit(miscounted)
 	require.NoError(t, c.Objects.Delete(t.Context(), missing.Object, missing.Locations[0]))
 	c.GetBackend(flipped.Locations[1]).FlipBit(flipped.Object, 10)
-	leaked := metastore.NewObjectName(int64(1))
+	leaked := packmeta.NewObjectName(int64(1))
 	_, err := c.Objects.Put(t.Context(), leaked, []byte("abandoned"))
 	require.NoError(t, err)
 
@@ -58,8 +59,8 @@ func TestInvisibleEventsFailTheVerification(t *testing.T) {
 	c.Commit(storagetest.File{Stream: c.CreateTenant("acme", 0), Data: []byte("record"), IsQuarantined: true})
 	c.StartCatalog()
 	c.WaitUntil("the bucket has its marker", func() bool {
-		record, err := c.Metastore.GetRecord(t.Context(), metastore.StorageIDRecordName)
-		return err == nil && c.CountCopies(metastore.OwnerPrefix+string(record.Value)) == 2
+		record, err := c.Metastore.GetRecord(t.Context(), metaapi.StorageIDRecordName)
+		return err == nil && c.CountCopies(metaapi.OwnerPrefix+string(record.Value)) == 2
 	})
 	require.Equal(t, []verify.Kind{verify.KindQuarantined}, slices.Collect(maps.Values(listProblems(t, c, verify.Options{}))))
 

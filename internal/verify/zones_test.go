@@ -22,7 +22,7 @@ func TestObjectInOneZoneIsUnderReplicated(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.Queue.Append(t.Context(), c.Partition.ID, "", pointer.Encode())
 	require.NoError(t, err)
-	_, err = backup.Create(t.Context(), c.Metastore.RecoveryStore, c.Objects, t.TempDir())
+	_, err = backup.Create(t.Context(), c.Metastore.Recovery, c.Objects, t.TempDir())
 	require.NoError(t, err)
 	view, err := c.Metastore.LoadView(t.Context())
 	require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestObjectInOneZoneIsUnderReplicated(t *testing.T) {
 		for _, problem := range problems {
 			kinds[problem.Object] = problem.Kind
 		}
-		if err := backup.CheckCopies(t.Context(), c.Metastore.RecoveryStore, c.Objects); otherZone == "a" {
+		if err := backup.CheckCopies(t.Context(), c.Metastore.Recovery, c.Objects); otherZone == "a" {
 			require.NoError(t, err)
 			require.Empty(t, kinds)
 		} else {

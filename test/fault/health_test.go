@@ -13,7 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/verify"
 )
@@ -200,7 +200,7 @@ func (h *harness) waitUntilHealthy() {
 	h.waitUntil("no claim is deferred", func(ctx context.Context) error {
 		status, err := h.readStatus(ctx)
 		for _, problem := range status.Problems {
-			if problem.Code == "records_quarantined" && strings.Contains(problem.Message, metastore.ReasonClaimDeferred) {
+			if problem.Code == "records_quarantined" && strings.Contains(problem.Message, packmeta.ReasonClaimDeferred) {
 				return errors.New(problem.Message)
 			}
 		}

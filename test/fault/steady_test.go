@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
@@ -70,7 +70,7 @@ func (h *harness) waitUntilMetricIsBelow(metricName string, limit float64, name 
 
 func listPacks(t *testing.T, dataDirectory string) (paths []string) {
 	require.NoError(t, filepath.WalkDir(dataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		if strings.Contains(path, "/"+metastore.PackObjectPrefix) {
+		if strings.Contains(path, "/"+packmeta.PackObjectPrefix) {
 			paths = append(paths, path)
 		}
 		return nil

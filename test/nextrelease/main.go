@@ -34,16 +34,17 @@ var editsByPath = map[string][]replacement{
 		importRelease,
 		{"appliedRevision int64) {", "appliedRevision int64) { release.IsRaised.Store(view.ClusterVersion >= release.MaxClusterVersion)"},
 	},
-	"internal/metadata/metastore/schema.go": {
+	"internal/metadata/metastore/internal/schema/value.go": {
 		importRelease,
-		{"func encodeValue(value any) string {", `func encodeValue(value any) (encoded string) {
+		{"import (", `import ("github.com/zorvane/zorvane/internal/metadata/clusterview";`},
+		{"func EncodeValue(value any) string {", `func EncodeValue(value any) (encoded string) {
 			switch value.(type) {
-			case Node, session, Partition, *Partition:
+			case clusterview.Node, Session, clusterview.Partition, *clusterview.Partition:
 				if release.IsRaised.Load() {
 					defer func() { encoded = "\x7f" + encoded }()
 				}
 			}`},
-		{"func decodeBytes(stored *mvccpb.KeyValue) ([]byte, error) {", `func decodeBytes(stored *mvccpb.KeyValue) ([]byte, error) {
+		{"func DecodeBytes(stored *mvccpb.KeyValue) ([]byte, error) {", `func DecodeBytes(stored *mvccpb.KeyValue) ([]byte, error) {
 			if len(stored.Value) > 1 && stored.Value[0] == 0x7f {
 				return stored.Value[2:], nil
 			}`},

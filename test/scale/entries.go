@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -26,14 +27,14 @@ func newEntryLoader(ctx context.Context, store *metastore.Client) (*entryLoader,
 }
 
 // newPack returns a final pack of one file, without locations. Its retention starts now.
-func (l *entryLoader) newPack(stream metastore.Stream, info segment.Info) *metastore.Pack {
-	return &metastore.Pack{Object: l.lease.NewObjectName(), Size: info.Size, Tier: metastore.TierFinal, Segments: []metastore.Segment{{
+func (l *entryLoader) newPack(stream packmeta.Stream, info segment.Info) *packmeta.Pack {
+	return &packmeta.Pack{Object: l.lease.NewObjectName(), Size: info.Size, Tier: packmeta.TierFinal, Segments: []packmeta.Segment{{
 		Tenant: stream.Tenant, Table: stream.Table, Size: info.Size, FooterSize: info.FooterSize, Checksum: info.Checksum, RowCount: info.RowCount,
 		MinTime: info.MinTime, MaxTime: info.MaxTime, OldestRevision: l.lease.ID, NewestRevision: l.lease.ID,
 	}}}
 }
 
-func (l *entryLoader) addEntries(ctx context.Context, packs []*metastore.Pack) (err error) {
+func (l *entryLoader) addEntries(ctx context.Context, packs []*packmeta.Pack) (err error) {
 	if l.leadership == nil {
 		if l.leadership, err = l.store.Campaign(ctx, fmt.Sprint("loader-", l.lease.ID)); err != nil {
 			return err
@@ -45,7 +46,7 @@ func (l *entryLoader) addEntries(ctx context.Context, packs []*metastore.Pack) (
 		l.swapRevision = entries.SwapRevision
 	}
 	for chunk := range slices.Chunk(packs, entriesPerSwap) {
-		if l.swapRevision, err = l.leadership.SwapEntries(ctx, &metastore.Swap{BaseRevision: l.swapRevision, Add: chunk}); err != nil {
+		if l.swapRevision, err = l.leadership.SwapEntries(ctx, &packmeta.Swap{BaseRevision: l.swapRevision, Add: chunk}); err != nil {
 			return err
 		}
 	}

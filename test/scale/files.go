@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -77,7 +77,7 @@ func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, ge
 		return err
 	}
 	defer loader.resign()
-	packs := make([]*metastore.Pack, fileCount)
+	packs := make([]*packmeta.Pack, fileCount)
 	var uploads errgroup.Group
 	uploads.SetLimit(concurrency)
 	for index := range fileCount {
@@ -86,7 +86,7 @@ func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, ge
 			if err != nil {
 				return err
 			}
-			packs[index] = loader.newPack(metastore.Stream{Tenant: owner.Ref(), Table: tenant.Logs}, info)
+			packs[index] = loader.newPack(packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Logs}, info)
 			packs[index].Locations, err = objects.Put(ctx, packs[index].Object, data)
 			return err
 		})

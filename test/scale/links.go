@@ -7,15 +7,15 @@ import (
 	"path"
 	"path/filepath"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // appendLinks appends linkCount packs for each of packs. Their objects are those that link-objects creates.
-func appendLinks(packs []*metastore.Pack, linkCount uint8) []*metastore.Pack {
+func appendLinks(packs []*packmeta.Pack, linkCount uint8) []*packmeta.Pack {
 	for _, pack := range packs {
 		for index := range linkCount {
 			link := *pack
-			link.Object = metastore.PackObjectPrefix + formatLinkName(path.Base(pack.Object), index)
+			link.Object = packmeta.PackObjectPrefix + formatLinkName(path.Base(pack.Object), index)
 			packs = append(packs, &link)
 		}
 	}
@@ -31,7 +31,7 @@ type linkObjectsCommand struct {
 }
 
 func (c *linkObjectsCommand) Run() error {
-	paths, err := filepath.Glob(filepath.Join(c.BucketDirectory, metastore.PackObjectPrefix, "*"))
+	paths, err := filepath.Glob(filepath.Join(c.BucketDirectory, packmeta.PackObjectPrefix, "*"))
 	for _, original := range paths {
 		for index := range c.Links {
 			err = errors.Join(err, os.Link(original, filepath.Join(filepath.Dir(original), formatLinkName(filepath.Base(original), index))))

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -52,7 +52,7 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 	}
 	defer loader.resign()
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), zipfExponent, 1, uint64(c.Tenants-1))
-	var packs []*metastore.Pack
+	var packs []*packmeta.Pack
 	largestFileCount := 0
 	for hour := range hoursPerMonth {
 		generator := newGenerator(c.Events, time.Duration(hoursPerMonth-hour)*time.Hour, time.Hour)
@@ -74,7 +74,7 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 			if rank == 0 && table == tenant.Logs {
 				largestFileCount++
 			}
-			pack := loader.newPack(metastore.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
+			pack := loader.newPack(packmeta.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
 			pack.Locations, packs = locations, append(packs, pack)
 			if err := os.Link(filepath.Join(c.BucketDirectory, original), filepath.Join(c.BucketDirectory, pack.Object)); err != nil {
 				return err

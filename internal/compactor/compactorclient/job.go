@@ -2,7 +2,7 @@
 package compactorclient
 
 import (
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -20,9 +20,9 @@ type Job struct {
 
 // Merge replaces segments of one stream with one segment, or one for each day of a backfill, plus those of time outliers.
 type Merge struct {
-	Stream metastore.Stream
+	Stream packmeta.Stream
 	// Tier is the tier of the output.
-	Tier metastore.Tier
+	Tier packmeta.Tier
 	// IsCopy is set if the only input is copied as bytes.
 	IsCopy bool
 	// IsRestore is set if the inputs are soft-deleted segments instead of live ones.
@@ -36,7 +36,7 @@ type Merge struct {
 	Inputs    []Input
 }
 
-// Input is a live segment. Apart from Pack and Item, its fields are those of [metastore.Segment].
+// Input is a live segment. Apart from Pack and Item, its fields are those of [packmeta.Segment].
 type Input struct {
 	_ struct{} `cbor:",toarray"` // A job has up to 100,000 inputs; field names would triple its size.
 	// Pack is an index into Job.Packs.
@@ -52,7 +52,7 @@ type Input struct {
 }
 
 // NewInput returns the input for the segment with index item in the job's pack with index pack.
-func NewInput(pack, item int, s *metastore.Segment) Input {
+func NewInput(pack, item int, s *packmeta.Segment) Input {
 	return Input{
 		Pack: pack, Item: item, Offset: s.Offset, Size: s.Size, FooterSize: s.FooterSize, RowCount: s.RowCount,
 		MinTime: s.MinTime, MaxTime: s.MaxTime, OldestRevision: s.OldestRevision, NewestRevision: s.NewestRevision,
@@ -62,9 +62,9 @@ func NewInput(pack, item int, s *metastore.Segment) Input {
 
 // DescribeOutput returns the segment that holds all rows of inputs, as if their bytes were concatenated. That is exact
 // for a copy. Otherwise the caller overwrites what the encoder reports.
-func DescribeOutput(stream metastore.Stream, inputs []Input, isCopy bool) metastore.Segment {
+func DescribeOutput(stream packmeta.Stream, inputs []Input, isCopy bool) packmeta.Segment {
 	first := inputs[0]
-	output := metastore.Segment{
+	output := packmeta.Segment{
 		Tenant: stream.Tenant, Table: stream.Table, FooterSize: first.FooterSize, Checksum: first.Checksum,
 		MinTime: first.MinTime, MaxTime: first.MaxTime, OldestRevision: first.OldestRevision,
 	}
@@ -100,7 +100,7 @@ func (j *Job) InputSize() (size int64) {
 
 // Result is the outcome of a job: Packs hold the rows of every input except those in Skipped.
 type Result struct {
-	Packs   []*metastore.Pack
+	Packs   []*packmeta.Pack
 	Skipped []SkippedInput
 }
 

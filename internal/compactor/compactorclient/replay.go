@@ -3,7 +3,7 @@ package compactorclient
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -11,7 +11,7 @@ import (
 // Replay asks for a quarantined record to be encoded, as the writer failed to.
 type Replay struct {
 	Pack   objstore.Object
-	Record metastore.QuarantinedRecord
+	Record packmeta.QuarantinedRecord
 	// Data, unless it is empty, takes the place of the bytes in Pack, which are a pointer.
 	Data []byte
 }
@@ -30,7 +30,7 @@ func (r *Replay) ReadRecord(ctx context.Context, objects *objstore.Store) ([]byt
 
 // ReplayResult is a writer's pack with the rows of a replayed record, and the ID of the record's request.
 type ReplayResult struct {
-	Pack *metastore.Pack
+	Pack *packmeta.Pack
 	// RequestID is claimed by an older controller during a rolling upgrade, which would discard records without it.
 	RequestID batch.RequestID
 }

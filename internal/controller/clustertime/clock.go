@@ -11,7 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clocklog"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -94,7 +94,7 @@ type VersionSource interface {
 type Clock struct {
 	store        Store
 	entries      VersionSource
-	views        metastore.ViewSource
+	views        clusterview.ViewSource
 	stopwatch    *Stopwatch
 	readWallTime func() time.Time
 
@@ -104,7 +104,7 @@ type Clock struct {
 }
 
 // NewClock returns the clock of one term. stopwatch is that of the process.
-func NewClock(store Store, entries VersionSource, views metastore.ViewSource, stopwatch *Stopwatch) *Clock {
+func NewClock(store Store, entries VersionSource, views clusterview.ViewSource, stopwatch *Stopwatch) *Clock {
 	return &Clock{store: store, entries: entries, views: views, stopwatch: stopwatch, readWallTime: clock.Now}
 }
 

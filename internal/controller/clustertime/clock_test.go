@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clocklog"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -44,8 +45,8 @@ func (s *clockSimulation) GetVersion() catalogclient.Version {
 	return catalogclient.Version{Snapshot: s.snapshot}
 }
 
-func (s *clockSimulation) GetView() *metastore.View {
-	return metastore.NewView(metastore.ViewContents{ClusterVersion: s.clusterVersion})
+func (s *clockSimulation) GetView() *clusterview.View {
+	return clusterview.NewView(clusterview.ViewContents{ClusterVersion: s.clusterVersion})
 }
 
 func (s *clockSimulation) readWallTime() time.Time {

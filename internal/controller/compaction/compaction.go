@@ -14,14 +14,16 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // Entries is the catalog's index.
 type Entries interface {
 	metastore.EntryIndex
 	GetVersion() catalogclient.Version
-	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 // Compactors runs jobs. [compactorclient.Client] implements it.
@@ -39,7 +41,7 @@ type Metrics struct {
 // Dependencies are the components that a [Dispatcher] uses.
 type Dependencies struct {
 	Entries    Entries
-	Views      metastore.ViewSource
+	Views      clusterview.ViewSource
 	Compactors Compactors
 	Swapper    *swap.Swapper
 	GetTime    func() clustertime.Reading

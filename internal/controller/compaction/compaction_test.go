@@ -18,7 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -32,7 +32,7 @@ func blockUploads(c *storagetest.Cluster) (blocked chan struct{}, release func()
 	blocked, released := make(chan struct{}), make(chan struct{})
 	signal := sync.OnceFunc(func() { close(blocked) })
 	storagetest.SetHook(c, func(ctx context.Context, operation objstoretest.Operation, name string) error {
-		if _, err := metastore.ParseObjectLease(name); err == nil && operation == objstoretest.Put {
+		if _, err := packmeta.ParseObjectLease(name); err == nil && operation == objstoretest.Put {
 			signal()
 			select {
 			case <-released:
@@ -60,7 +60,7 @@ func TestForcedCompactionWaitsForWritersAndLeavesOneFilePerStream(t *testing.T) 
 		require.NoError(t, err)
 	}
 	result := startCompact(t.Context(), c)
-	var inputs []*metastore.Pack
+	var inputs []*packmeta.Pack
 	for id := range int64(recordCount) {
 		time.Sleep(100 * time.Millisecond)
 		require.Empty(t, result)
@@ -116,7 +116,7 @@ func TestCorruptInputsBlockNothingElse(t *testing.T) {
 	undecodable.Data = make([]byte, len(undecodable.Data))
 	undecodable.Info.Checksum = crc32c.Checksum(undecodable.Data)
 	third := c.CreateTenant("third", 0)
-	var packs []*metastore.Pack
+	var packs []*packmeta.Pack
 	for id := range int64(4) {
 		packs = append(packs, c.Commit(c.NewFile(first, id), c.NewFile(second, id), c.NewFile(third, id)))
 	}
@@ -181,7 +181,7 @@ func TestTenantDeletionDuringJobKeepsOtherMergesAndErasesItsBytes(t *testing.T) 
 func BenchmarkForcedCompaction(b *testing.B) {
 	const tenantCount, packCount, requestsPerPack = 4000, 30, 267
 	c := storagetest.Start(b)
-	streams := make([]metastore.Stream, tenantCount)
+	streams := make([]packmeta.Stream, tenantCount)
 	for index := range streams {
 		streams[index] = c.CreateTenant(fmt.Sprintf("tenant-%04d", index*1999%tenantCount), 0)
 	}
@@ -195,7 +195,7 @@ func BenchmarkForcedCompaction(b *testing.B) {
 		b.StopTimer()
 		storagetest.SetHook(c, nil)
 		for range packCount {
-			requests := map[metastore.Stream][]*batch.Batch{}
+			requests := map[packmeta.Stream][]*batch.Batch{}
 			for index := range requestsPerPack {
 				stream := streams[zipf.Uint64()]
 				stream.Table = workload.GetMixTable(index)

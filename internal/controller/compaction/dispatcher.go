@@ -15,7 +15,8 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 const (
@@ -143,11 +144,11 @@ func (d *Dispatcher) planDue(ctx context.Context) {
 	}
 	now := d.GetTime()
 	boundaries := planner.Boundaries{
-		metastore.TierWriter: d.writerBoundary,
-		metastore.TierMinute: now.FindWindowBoundary(d.schedule.GetMinuteWindow()),
-		metastore.TierHour:   now.FindWindowBoundary(d.schedule.GetHourWindow()),
+		packmeta.TierWriter: d.writerBoundary,
+		packmeta.TierMinute: now.FindWindowBoundary(d.schedule.GetMinuteWindow()),
+		packmeta.TierHour:   now.FindWindowBoundary(d.schedule.GetHourWindow()),
 	}
-	entries := d.Entries.Entries(metastore.TierWriter, metastore.TierHour)
+	entries := d.Entries.Entries(packmeta.TierWriter, packmeta.TierHour)
 	for tier, plan := range d.policy.PlanDue(d.hideUnavailable(entries), boundaries) {
 		d.addPlan(ctx, plan, d.schedule.GetPacingPeriods()[tier])
 	}
@@ -157,7 +158,7 @@ func (d *Dispatcher) planDue(ctx context.Context) {
 }
 
 // hideUnavailable marks the inputs of queued jobs and the skipped inputs as removed.
-func (d *Dispatcher) hideUnavailable(entries iter.Seq[metastore.Entry]) iter.Seq[metastore.Entry] {
+func (d *Dispatcher) hideUnavailable(entries iter.Seq[packmeta.Entry]) iter.Seq[packmeta.Entry] {
 	hidden := map[string][]int{}
 	for key := range d.skipped {
 		hidden[key.Object] = append(hidden[key.Object], key.Item)
@@ -170,7 +171,7 @@ func (d *Dispatcher) hideUnavailable(entries iter.Seq[metastore.Entry]) iter.Seq
 			}
 		}
 	}
-	return func(yield func(metastore.Entry) bool) {
+	return func(yield func(packmeta.Entry) bool) {
 		for entry := range entries {
 			if items := hidden[entry.Object]; len(items) > 0 {
 				entry.Removed = slices.Clone(entry.Removed)
@@ -193,7 +194,7 @@ func (d *Dispatcher) addPlan(ctx context.Context, plan planner.Plan, period time
 		return
 	}
 	err := swap.CommitEach(ctx, d.Swapper, plan.Promotions, func(builder *swap.Builder, promotion planner.Promotion) {
-		builder.UpdatePack(promotion.Object, func(pack *metastore.Pack) { pack.Tier = max(pack.Tier, promotion.Tier) })
+		builder.UpdatePack(promotion.Object, func(pack *packmeta.Pack) { pack.Tier = max(pack.Tier, promotion.Tier) })
 	})
 	d.Health.ReportResult(ctx, "promotion", err)
 }
@@ -205,11 +206,11 @@ func (d *Dispatcher) startJobs(ctx context.Context) {
 	}
 	compactors := d.listCompactors()
 	for len(compactors) > 0 {
-		target := slices.MinFunc(compactors, func(a, b metastore.Node) int {
+		target := slices.MinFunc(compactors, func(a, b clusterview.Node) int {
 			return cmp.Compare(d.queue.loads[a.Name].size, d.queue.loads[b.Name].size)
 		})
 		if d.queue.loads[target.Name].jobCount >= jobsPerCompactor {
-			compactors = slices.DeleteFunc(compactors, func(n metastore.Node) bool { return n.Name == target.Name })
+			compactors = slices.DeleteFunc(compactors, func(n clusterview.Node) bool { return n.Name == target.Name })
 			continue
 		}
 		job := d.queue.startNext(target.Name, time.Now())
@@ -228,8 +229,8 @@ func (d *Dispatcher) startJobs(ctx context.Context) {
 }
 
 // listCompactors leaves out those that have just failed.
-func (d *Dispatcher) listCompactors() []metastore.Node {
-	return slices.DeleteFunc(compactorclient.ListAvailableNodes(d.Views.GetView()), func(n metastore.Node) bool { return time.Now().Before(d.avoidUntil[n.Name]) })
+func (d *Dispatcher) listCompactors() []clusterview.Node {
+	return slices.DeleteFunc(compactorclient.ListAvailableNodes(d.Views.GetView()), func(n clusterview.Node) bool { return time.Now().Before(d.avoidUntil[n.Name]) })
 }
 
 // runJob executes and commits job. It runs outside the dispatcher's goroutine.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/controller/planner"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
@@ -78,7 +78,7 @@ func (d *Dispatcher) advanceForce(ctx context.Context) {
 	if now := d.GetTime(); !now.Now.IsZero() {
 		request.RecentRevision = now.FindWindowBoundary(planner.Window{Length: d.schedule.HourTierWindow})
 	}
-	plan := d.policy.PlanForced(d.hideUnavailable(d.Entries.Entries(metastore.TierWriter, metastore.TierFinal)), request)
+	plan := d.policy.PlanForced(d.hideUnavailable(d.Entries.Entries(packmeta.TierWriter, packmeta.TierFinal)), request)
 	if f.isPlanned = true; len(plan.Jobs)+len(plan.Promotions) > 0 {
 		d.addPlan(ctx, plan, 0)
 		return

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestForcedCompactionWaitsForDeferredClaims(t *testing.T) {
@@ -16,7 +16,7 @@ func TestForcedCompactionWaitsForDeferredClaims(t *testing.T) {
 	c.StartCatalog()
 	c.StartCompactor()
 	require.NoError(t, c.Catalog.Compact(t.Context()), "a controller is elected")
-	c.Commit(storagetest.File{Stream: first, Data: []byte("record"), IsQuarantined: true, Reason: metastore.ReasonClaimDeferred})
+	c.Commit(storagetest.File{Stream: first, Data: []byte("record"), IsQuarantined: true, Reason: packmeta.ReasonClaimDeferred})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.Error(t, c.Catalog.Compact(ctx))

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -33,7 +34,7 @@ type queuedJob struct {
 	// weight is the owner's weight, or the sum of the weights of the tenants that share the job.
 	weight         float64
 	size           int64
-	tier           metastore.Tier
+	tier           packmeta.Tier
 	oldestRevision int64
 
 	// compactor names the node that runs the job, and is empty while the job waits.
@@ -65,8 +66,8 @@ func newJobQueue() *jobQueue {
 }
 
 // add queues job, and sets the weights and keys of its merges from view.
-func (q *jobQueue) add(job *compactorclient.Job, view *metastore.View) *queuedJob {
-	queued := &queuedJob{Job: job, size: job.InputSize(), tier: metastore.TierFinal, oldestRevision: math.MaxInt64}
+func (q *jobQueue) add(job *compactorclient.Job, view *clusterview.View) *queuedJob {
+	queued := &queuedJob{Job: job, size: job.InputSize(), tier: packmeta.TierFinal, oldestRevision: math.MaxInt64}
 	sizes, weights := map[tenant.Ref]int64{}, map[tenant.Ref]float64{}
 	for index := range job.Merges {
 		merge := &job.Merges[index]
@@ -91,7 +92,7 @@ func (q *jobQueue) add(job *compactorclient.Job, view *metastore.View) *queuedJo
 }
 
 // addPaced queues jobs so that their input bytes become ready at a constant rate over the period that starts now.
-func (q *jobQueue) addPaced(jobs []*compactorclient.Job, view *metastore.View, now time.Time, period time.Duration) {
+func (q *jobQueue) addPaced(jobs []*compactorclient.Job, view *clusterview.View, now time.Time, period time.Duration) {
 	var totalSize, precedingSize int64
 	for _, job := range jobs {
 		totalSize += job.InputSize()
@@ -149,7 +150,7 @@ func (q *jobQueue) finish(job *queuedJob) {
 }
 
 // retry queues a running job that failed again, after a delay.
-func (q *jobQueue) retry(job *queuedJob, cause error, now time.Time, view *metastore.View) {
+func (q *jobQueue) retry(job *queuedJob, cause error, now time.Time, view *clusterview.View) {
 	q.finish(job)
 	isCrashLoop := false
 	if errors.Is(cause, compactorclient.ErrLostDuringJob) {

@@ -7,16 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-var weightedView = metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{{ID: "high-weight", Limits: tenant.Limits{Weight: 3, ClusterBy: "team, host"}}}})
+var weightedView = clusterview.NewView(clusterview.ViewContents{Tenants: []tenant.Tenant{{ID: "high-weight", Limits: tenant.Limits{Weight: 3, ClusterBy: "team, host"}}}})
 
 func newTestJob(tenantIDs ...string) *compactorclient.Job {
 	job := &compactorclient.Job{}
 	for _, id := range tenantIDs {
-		job.Merges = append(job.Merges, compactorclient.Merge{Stream: metastore.Stream{Tenant: tenant.Ref{ID: id}}, Inputs: []compactorclient.Input{{Size: 300}}})
+		job.Merges = append(job.Merges, compactorclient.Merge{Stream: packmeta.Stream{Tenant: tenant.Ref{ID: id}}, Inputs: []compactorclient.Input{{Size: 300}}})
 	}
 	return job
 }
@@ -64,6 +65,6 @@ func TestJobQueuePacesJobsByInputSize(t *testing.T) {
 }
 
 func TestJobQueuePassesTheNamedKeysToMerges(t *testing.T) {
-	job := &compactorclient.Job{Merges: []compactorclient.Merge{{Stream: metastore.Stream{Tenant: tenant.Ref{ID: "high-weight"}}, Inputs: make([]compactorclient.Input, 1)}}}
+	job := &compactorclient.Job{Merges: []compactorclient.Merge{{Stream: packmeta.Stream{Tenant: tenant.Ref{ID: "high-weight"}}, Inputs: make([]compactorclient.Input, 1)}}}
 	require.Equal(t, []string{"team", "host"}, newJobQueue().add(job, weightedView).Merges[0].ClusterBy)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
@@ -30,7 +30,7 @@ func (d *Dispatcher) hasUncompactedInput(job *queuedJob) bool {
 	return slices.ContainsFunc(job.Merges, func(merge compactorclient.Merge) bool {
 		return slices.ContainsFunc(merge.Inputs, func(input compactorclient.Input) bool {
 			entry, exists := d.Entries.GetEntry(job.Packs[input.Pack].Name)
-			return exists && entry.Tier < metastore.TierHour
+			return exists && entry.Tier < packmeta.TierHour
 		})
 	})
 }
@@ -69,7 +69,7 @@ func (d *Dispatcher) advanceReclaim() {
 		return
 	}
 	// Any item that the job does not replace would keep its pack.
-	entries := slices.DeleteFunc(slices.Collect(d.hideUnavailable(d.Entries.Entries(metastore.TierWriter, metastore.TierMinute))), func(entry metastore.Entry) bool {
+	entries := slices.DeleteFunc(slices.Collect(d.hideUnavailable(d.Entries.Entries(packmeta.TierWriter, packmeta.TierMinute))), func(entry packmeta.Entry) bool {
 		for range entry.LiveQuarantined {
 			return true
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -26,7 +26,7 @@ type gatedBackend struct {
 }
 
 func (b gatedBackend) Put(ctx context.Context, name string, body io.ReaderAt, size int64, checksum uint32) error {
-	if strings.HasPrefix(name, metastore.PackObjectPrefix) {
+	if strings.HasPrefix(name, packmeta.PackObjectPrefix) {
 		if err := b.gate.Put(ctx, name, body, size, checksum); err != nil {
 			return err
 		}
@@ -48,11 +48,11 @@ func TestFullStoreIsCompactedPackByPackThroughItsReserve(t *testing.T) {
 	config := objstore.S3Config{URL: gate.URL, Bucket: "bucket", Region: "us-east-1", Keys: objstore.AccessKeys{AccessKey: "a", SecretKey: "b"}}
 	c.Objects = objstore.NewStore([]objstore.Endpoint{{Location: "s3", Backend: gatedBackend{c.Backends[0], objstore.NewS3Backend(config)}}}, 1)
 
-	random, expectedIDs := rand.New(rand.NewPCG(1, 2)), map[metastore.Stream][]int64{}
-	var packs []*metastore.Pack
+	random, expectedIDs := rand.New(rand.NewPCG(1, 2)), map[packmeta.Stream][]int64{}
+	var packs []*packmeta.Pack
 	for range 3 {
 		var files []storagetest.File
-		for _, stream := range []metastore.Stream{first, second} {
+		for _, stream := range []packmeta.Stream{first, second} {
 			ids := make([]int64, 500)
 			for index := range ids {
 				ids[index] = random.Int64N(1e12)
@@ -66,7 +66,7 @@ func TestFullStoreIsCompactedPackByPackThroughItsReserve(t *testing.T) {
 	c.StartCatalog()
 	c.StartCompactor()
 	c.WaitUntil("the writers' packs are deleted", func() bool {
-		return !slices.ContainsFunc(packs, func(pack *metastore.Pack) bool { return c.CountCopies(pack.Object) > 0 })
+		return !slices.ContainsFunc(packs, func(pack *packmeta.Pack) bool { return c.CountCopies(pack.Object) > 0 })
 	})
 	for stream, ids := range expectedIDs {
 		require.Equal(t, slices.Sorted(slices.Values(ids)), c.ReadIDs(stream))

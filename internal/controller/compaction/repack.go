@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/controller/planner"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // RepackRequest asks for segments to be copied to new packs.
@@ -46,7 +46,7 @@ func (d *Dispatcher) planRepack(ctx context.Context, request RepackRequest) {
 	if d.force.isActive() {
 		return
 	}
-	var sparse []metastore.Entry
+	var sparse []packmeta.Entry
 	for _, object := range request.Sparse {
 		if entry, exists := d.Entries.GetEntry(object); exists {
 			sparse = append(sparse, entry)
@@ -59,12 +59,12 @@ func (d *Dispatcher) planRepack(ctx context.Context, request RepackRequest) {
 	d.addPlan(ctx, d.planSoftDeletedCopies(request.Moved, true), 0)
 }
 
-func (d *Dispatcher) planCopies(entries []metastore.Entry) planner.Plan {
+func (d *Dispatcher) planCopies(entries []packmeta.Entry) planner.Plan {
 	return d.policy.PlanRepack(slices.Collect(d.hideUnavailable(slices.Values(entries))))
 }
 
 func (d *Dispatcher) planSoftDeletedCopies(itemsByObject map[string][]int, isOutputSoftDeleted bool) planner.Plan {
-	var entries []metastore.Entry
+	var entries []packmeta.Entry
 	for object, items := range itemsByObject {
 		if entry, exists := d.Entries.GetEntry(object); exists {
 			entries = append(entries, selectRestoredItems(entry, items))
@@ -81,10 +81,10 @@ func (d *Dispatcher) planSoftDeletedCopies(itemsByObject map[string][]int, isOut
 
 // selectRestoredItems returns an entry for the planner in which exactly items are live. Its tier is above the writers', whose
 // files a tail would deliver as new events.
-func selectRestoredItems(entry metastore.Entry, items []int) metastore.Entry {
+func selectRestoredItems(entry packmeta.Entry, items []int) packmeta.Entry {
 	pack := *entry.Pack
-	pack.Tier = max(pack.Tier, metastore.TierMinute)
-	selected := metastore.Entry{Pack: &pack, Revision: entry.Revision}
+	pack.Tier = max(pack.Tier, packmeta.TierMinute)
+	selected := packmeta.Entry{Pack: &pack, Revision: entry.Revision}
 	for item := range pack.ItemCount() {
 		if _, isRestored := slices.BinarySearch(items, item); !isRestored {
 			selected.Removed.Add(item)

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/planner"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -17,17 +18,17 @@ type unusedEntries = Entries
 // singleEntryCluster has one entry and no compactor.
 type singleEntryCluster struct {
 	unusedEntries
-	entry metastore.Entry
+	entry packmeta.Entry
 }
 
-func (*singleEntryCluster) GetView() *metastore.View                  { return weightedView }
-func (c *singleEntryCluster) GetEntry(string) (metastore.Entry, bool) { return c.entry, true }
+func (*singleEntryCluster) GetView() *clusterview.View               { return weightedView }
+func (c *singleEntryCluster) GetEntry(string) (packmeta.Entry, bool) { return c.entry, true }
 
 func TestPacedMergeDoesNotDelayTheRestoreOfItsInput(t *testing.T) {
-	pack := &metastore.Pack{Object: "packs/a", Size: 100, Tier: metastore.TierHour, Segments: []metastore.Segment{{Tenant: tenant.Ref{ID: "acme"}, Size: 100, RowCount: 1}}}
-	cluster := &singleEntryCluster{entry: metastore.Entry{Pack: pack}}
+	pack := &packmeta.Pack{Object: "packs/a", Size: 100, Tier: packmeta.TierHour, Segments: []packmeta.Segment{{Tenant: tenant.Ref{ID: "acme"}, Size: 100, RowCount: 1}}}
+	cluster := &singleEntryCluster{entry: packmeta.Entry{Pack: pack}}
 	d := NewDispatcher(planner.Schedule{}, Dependencies{Views: cluster, Entries: cluster})
-	d.queue.addPaced(d.policy.PlanRepack([]metastore.Entry{cluster.entry}).Jobs, weightedView, time.Now().Add(12*time.Hour), 0)
+	d.queue.addPaced(d.policy.PlanRepack([]packmeta.Entry{cluster.entry}).Jobs, weightedView, time.Now().Add(12*time.Hour), 0)
 	require.Len(t, d.queue.jobs, 1)
 
 	cluster.entry.Removed.Add(0)

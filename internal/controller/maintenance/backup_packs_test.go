@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -34,8 +34,8 @@ func TestCorruptCopyOfAPackThatOnlyABackupNamesIsReplaced(t *testing.T) {
 			c.Config.ScrubInterval = 10 * time.Second
 			files := []storagetest.File{c.NewFile(first, 1), c.NewFile(second, 2, 3)}
 			pack, expected := c.Commit(files...), slices.Concat(files[0].Data, files[1].Data)
-			require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-			require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+			require.NoError(t, c.Metastore.Recovery.BeginBackup(t.Context(), recovery.Backup{Name: "manual"}))
+			require.NoError(t, c.Metastore.Recovery.CompleteBackup(t.Context(), "manual"))
 			c.StartCatalog()
 			c.StartCompactor()
 			require.NoError(t, c.Catalog.Compact(t.Context()))
@@ -61,8 +61,8 @@ func TestCorruptCopyOfABackupPackIsNoRepairSourceWhileAnotherIsUnreachable(t *te
 	c, first, second := storagetest.StartWithTwoTenants(t)
 	c.Config.RepairDelay, c.Config.ScrubInterval = time.Millisecond, 0
 	pack := c.Commit(c.NewFile(first, 1), c.NewFile(second, 2, 3))
-	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	require.NoError(t, c.Metastore.Recovery.BeginBackup(t.Context(), recovery.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.Recovery.CompleteBackup(t.Context(), "manual"))
 	c.StartCatalog()
 	c.StartCompactor()
 	require.NoError(t, c.Catalog.Compact(t.Context()))

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -17,8 +17,8 @@ func TestVersionsOfDeletedObjectsAreErasedOnlyIfTheyAreGarbage(t *testing.T) {
 	versions, versionBackends := objstoretest.NewStore(1)
 	c.Objects = objstore.NewStore([]objstore.Endpoint{{Location: "s3", Backend: objstoretest.VersionedBackend{Backend: c.Backends[0], Versions: versions}}}, 1)
 	backedUp := c.Commit(c.NewFile(first, 1)).Object
-	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	require.NoError(t, c.Metastore.Recovery.BeginBackup(t.Context(), recovery.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.Recovery.CompleteBackup(t.Context(), "manual"))
 	replaced, live := c.Commit(c.NewFile(first, 2)).Object, c.Commit(c.NewFile(second, 3)).Object
 	uncommitted, _ := uploadUncommitted(t, c)
 	orphan, endLease := uploadUncommitted(t, c)

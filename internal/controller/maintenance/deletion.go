@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
@@ -49,7 +50,7 @@ func (d *Dependencies) checkOwnership(ctx context.Context, inventories []*invent
 	if err != nil {
 		return err
 	}
-	marker, markerCount := metastore.OwnerPrefix+storageID, 0
+	marker, markerCount := metaapi.OwnerPrefix+storageID, 0
 	for _, listing := range inventories {
 		for _, owner := range listing.owners {
 			if owner != marker {

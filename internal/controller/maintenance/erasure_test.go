@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -27,7 +27,7 @@ func TestLongQueryTimeoutKeepsNoErasedDataOfAnotherTenant(t *testing.T) {
 			setLongQueryTimeout(t, c, "first")
 			stop := c.StartCatalog()
 			c.StartCompactor()
-			replacePacks := func(streams ...metastore.Stream) (object string) {
+			replacePacks := func(streams ...packmeta.Stream) (object string) {
 				for id := range int64(2) {
 					var files []storagetest.File
 					for _, stream := range streams {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
 
@@ -43,12 +45,12 @@ type recordProgress struct {
 	// firstSeen is an uptime after the swap. Counting from it, a new term restarts the grace period, which is safe.
 	firstSeen time.Duration
 	// isDeleted marks the objects that were handed out for deletion while a backup kept others of the record.
-	isDeleted metastore.ItemSet
+	isDeleted packmeta.ItemSet
 }
 
 // garbageBatch is objects to delete, and the records to delete after them.
 type garbageBatch struct {
-	objects []metastore.ReplacedObject
+	objects []packmeta.ReplacedObject
 	records []metastore.GarbageRecord
 }
 
@@ -96,9 +98,9 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 }
 
 // findReplacedObjects returns the objects of all garbage records. A backup, a tail or a running query may need any of them.
-func findReplacedObjects(ctx context.Context, store Store) (map[string]metastore.ReplacedObject, error) {
+func findReplacedObjects(ctx context.Context, store Store) (map[string]packmeta.ReplacedObject, error) {
 	records, err := store.ListGarbage(ctx)
-	objects := map[string]metastore.ReplacedObject{}
+	objects := map[string]packmeta.ReplacedObject{}
 	for _, record := range records {
 		for _, replaced := range record.Objects {
 			objects[replaced.Object] = replaced
@@ -107,7 +109,7 @@ func findReplacedObjects(ctx context.Context, store Store) (map[string]metastore
 	return objects, err
 }
 
-func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64, haveQueriesEnded func(index int) bool) {
+func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []recovery.Backup, pinnedSnapshot int64, haveQueriesEnded func(index int) bool) {
 	for index, replaced := range record.Objects {
 		if haveQueriesEnded(index) && !record.IsInBackup(replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestReplacedObjectIsDeletedOnlyAtItsLocations(t *testing.T) {
-	batch := garbageBatch{objects: []metastore.ReplacedObject{{Object: "located", Locations: []string{"a", "b"}}, {Object: "unlocated"}}}
+	batch := garbageBatch{objects: []packmeta.ReplacedObject{{Object: "located", Locations: []string{"a", "b"}}, {Object: "unlocated"}}}
 	require.Equal(t, []string{"located", "unlocated"}, batch.listObjectsAt("b"))
 	require.Equal(t, []string{"unlocated"}, batch.listObjectsAt("c"))
 }

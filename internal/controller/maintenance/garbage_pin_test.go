@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 type pinnedEntries struct {
@@ -24,16 +27,16 @@ type garbageStore struct{ Store }
 
 func (garbageStore) ListGarbage(context.Context) ([]metastore.GarbageRecord, error) {
 	var record metastore.GarbageRecord
-	record.Objects = []metastore.ReplacedObject{{Object: "older", AddedRevision: 5}, {Object: "newer", AddedRevision: 6}}
+	record.Objects = []packmeta.ReplacedObject{{Object: "older", AddedRevision: 5}, {Object: "newer", AddedRevision: 6}}
 	return []metastore.GarbageRecord{record}, nil
 }
 
-func (garbageStore) ListBackups(context.Context) ([]metastore.Backup, error) { return nil, nil }
+func (garbageStore) ListBackups(context.Context) ([]recovery.Backup, error) { return nil, nil }
 
 type emptyViews struct{ Views }
 
-func (emptyViews) Refresh(context.Context) (*metastore.View, error) {
-	return metastore.NewView(metastore.ViewContents{}), nil
+func (emptyViews) Refresh(context.Context) (*clusterview.View, error) {
+	return clusterview.NewView(clusterview.ViewContents{}), nil
 }
 
 func TestReplacedObjectIsKeptWhileATailPinsIt(t *testing.T) {

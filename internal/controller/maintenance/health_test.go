@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -44,15 +45,15 @@ func TestBackupPackIsRepairedWithoutARestartOfAStore(t *testing.T) {
 }
 
 func recordBackup(t *testing.T, c *storagetest.Cluster) {
-	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	require.NoError(t, c.Metastore.Recovery.BeginBackup(t.Context(), recovery.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.Recovery.CompleteBackup(t.Context(), "manual"))
 }
 
 func TestReplacedPackIsRepairedUntilItsDeletion(t *testing.T) {
 	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) { c.Config.GracePeriod = time.Hour })
 }
 
-func startWithReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) (*storagetest.Cluster, *metastore.Pack) {
+func startWithReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) (*storagetest.Cluster, *packmeta.Pack) {
 	c, first, _ := storagetest.StartWithTwoTenants(t)
 	pack := c.Commit(c.NewFile(first, 1))
 	retainPack(c)

@@ -13,7 +13,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -128,10 +129,10 @@ func (r *Reconciler) listLocations(ctx context.Context, snapshot int64) (invento
 }
 
 func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
-	if listing.owners, err = r.Objects.ListNames(ctx, listing.location, metastore.OwnerPrefix); err != nil {
+	if listing.owners, err = r.Objects.ListNames(ctx, listing.location, metaapi.OwnerPrefix); err != nil {
 		return err
 	}
-	err = r.Objects.List(ctx, listing.location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+	err = r.Objects.List(ctx, listing.location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
 		entry, hasEntry := r.Entries.GetEntry(info.Name)
 		if !hasEntry || entry.Revision > snapshot {
 			listing.unrecorded = append(listing.unrecorded, info.Name)
@@ -142,7 +143,7 @@ func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, snaps
 		return nil
 	})
 	if slices.Sort(listing.nameHashes); err == nil {
-		listing.deleted = r.listDeleted(ctx, listing.location, metastore.PackObjectPrefix)
+		listing.deleted = r.listDeleted(ctx, listing.location, packmeta.PackObjectPrefix)
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -21,7 +21,7 @@ func TestListingsWaitForTheUploadsThatBeganBeforeAStoreRestarted(t *testing.T) {
 	storagetest.SetHook(c, func(_ context.Context, operation objstoretest.Operation, prefix string) error {
 		if operation == objstoretest.List && prefix == objstore.StartMarkerPrefix {
 			getMarkerTime()
-		} else if operation == objstoretest.List && prefix == metastore.PackObjectPrefix {
+		} else if operation == objstoretest.List && prefix == packmeta.PackObjectPrefix {
 			getListingTime()
 		}
 		return nil

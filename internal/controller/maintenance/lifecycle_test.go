@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -30,20 +30,20 @@ func TestOrphanIsDeletedOnlyAfterItsLeaseAndNotWhileSuspended(t *testing.T) {
 	c, _, _ := storagetest.StartWithTwoTenants(t)
 	c.StartCatalog()
 	object, endLease := uploadUncommitted(t, c)
-	_, err := c.Objects.Put(t.Context(), metastore.PackObjectPrefix+"notes.txt", []byte("not a pack"))
+	_, err := c.Objects.Put(t.Context(), packmeta.PackObjectPrefix+"notes.txt", []byte("not a pack"))
 	require.NoError(t, err)
 	storagetest.WaitForInventories(c)
 	require.Equal(t, 2, c.CountCopies(object))
 
-	require.NoError(t, c.Metastore.SetGarbageCollectionSuspended(t.Context(), true))
+	require.NoError(t, c.Metastore.Recovery.SetGarbageCollectionSuspended(t.Context(), true))
 	endLease()
 	storagetest.WaitForInventories(c)
 	storagetest.WaitForInventories(c)
 	require.Equal(t, 2, c.CountCopies(object))
 
-	require.NoError(t, c.Metastore.SetGarbageCollectionSuspended(t.Context(), false))
+	require.NoError(t, c.Metastore.Recovery.SetGarbageCollectionSuspended(t.Context(), false))
 	c.WaitUntil("the orphan is deleted", func() bool { return c.CountCopies(object) == 0 })
-	require.Equal(t, 2, c.CountCopies(metastore.PackObjectPrefix+"notes.txt"))
+	require.Equal(t, 2, c.CountCopies(packmeta.PackObjectPrefix+"notes.txt"))
 }
 
 func TestNewMetastoreDeletesNothingOfAnotherCluster(t *testing.T) {
@@ -88,7 +88,7 @@ func TestScrubReplacesCorruptCopies(t *testing.T) {
 	c.StartCompactor()
 	c.Commit(c.NewFile(first, 1), c.NewFile(second, 2))
 	require.NoError(t, c.Catalog.Compact(t.Context()))
-	for index, stream := range []metastore.Stream{first, second} {
+	for index, stream := range []packmeta.Stream{first, second} {
 		file := c.ListFiles(stream)[0]
 		location := file.Locations[index]
 		c.GetBackend(location).FlipBit(file.Object, file.Offset+file.Size-1)

@@ -12,7 +12,10 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -21,8 +24,8 @@ type Store interface {
 	metastore.OrphanSource
 	metastore.RecordSwapper
 	DeleteGarbage(ctx context.Context, records []metastore.GarbageRecord) error
-	AdvancePayloadEpoch(ctx context.Context, from metastore.PayloadEpochs) error
-	ListBackups(ctx context.Context) ([]metastore.Backup, error)
+	AdvancePayloadEpoch(ctx context.Context, from clusterview.PayloadEpochs) error
+	ListBackups(ctx context.Context) ([]recovery.Backup, error)
 }
 
 // Entries is the catalog's index.
@@ -30,13 +33,13 @@ type Entries interface {
 	metastore.EntryIndex
 	GetVersion() catalogclient.Version
 	GetOldestPinnedSnapshot() int64
-	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 // Views provides the cluster's configuration. [metastore.Watcher] implements it.
 type Views interface {
-	metastore.ViewSource
-	Refresh(ctx context.Context) (*metastore.View, error)
+	clusterview.ViewSource
+	Refresh(ctx context.Context) (*clusterview.View, error)
 }
 
 // Metrics are those that this package updates.

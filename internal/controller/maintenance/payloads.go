@@ -11,7 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -57,10 +58,10 @@ type payloadCollection struct {
 }
 
 // raiseFloors gives the data partitions of view its floor. It returns the end of each, after which no older pointer follows.
-func (p *PayloadCollector) raiseFloors(ctx context.Context, view *metastore.View) (map[uint32]uint64, error) {
+func (p *PayloadCollector) raiseFloors(ctx context.Context, view *clusterview.View) (map[uint32]uint64, error) {
 	var ids []uint32
 	for _, partition := range view.Partitions {
-		if partition.Kind != metastore.PartitionClaims {
+		if partition.Kind != clusterview.PartitionClaims {
 			ids = append(ids, partition.ID)
 		}
 	}
@@ -203,7 +204,7 @@ func (p *PayloadCollector) listPayloads(ctx context.Context, location string, fl
 	})
 	if listing.err == nil || errors.Is(listing.err, errListingFull) {
 		listing.deleted = slices.DeleteFunc(p.listDeleted(ctx, location, objstore.PayloadPrefix), func(name string) bool { return !isBelowFloor(name) })
-		listing.owners, listing.err = p.Objects.ListNames(ctx, location, metastore.OwnerPrefix)
+		listing.owners, listing.err = p.Objects.ListNames(ctx, location, metaapi.OwnerPrefix)
 	}
 	return listing, hasObjects
 }

@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -44,7 +48,7 @@ type world struct {
 	leases         map[int64]bool
 	// index is the metastore's true contents, and history every update of it.
 	index   *catalog.Index
-	history []*metastore.EntryUpdate
+	history []*packmeta.EntryUpdate
 	garbage []metastore.GarbageRecord
 	backups []*modelBackup
 	// delayed holds transactions that timed out and have not been applied yet.
@@ -58,7 +62,7 @@ type world struct {
 }
 
 type modelBackup struct {
-	metastore.Backup
+	recovery.Backup
 	objects []string
 }
 
@@ -123,8 +127,8 @@ func (w *world) reportViolation(format string, arguments ...any) {
 	}
 }
 
-func (w *world) listEntries() []metastore.Entry {
-	return slices.Collect(w.index.Entries(metastore.TierWriter, metastore.TierFinal))
+func (w *world) listEntries() []packmeta.Entry {
+	return slices.Collect(w.index.Entries(packmeta.TierWriter, packmeta.TierFinal))
 }
 
 // checkInvariants requires each committed row to be in exactly one live segment, and every backup to be whole.
@@ -169,13 +173,13 @@ func (w *world) revokeLease(lease int64) {
 }
 
 func (w *world) hasLease(object string) bool {
-	lease, _ := metastore.ParseObjectLease(object)
+	lease, _ := packmeta.ParseObjectLease(object)
 	return w.leases[lease] || w.defect == noLeaseComparison
 }
 
-func (w *world) uploadPack(lease int64, pack *metastore.Pack, rows [][]int) {
+func (w *world) uploadPack(lease int64, pack *packmeta.Pack, rows [][]int) {
 	w.nameCount++
-	pack.Object = fmt.Sprintf("%s%016x-%016x", metastore.PackObjectPrefix, w.nameCount, lease)
+	pack.Object = fmt.Sprintf("%s%016x-%016x", packmeta.PackObjectPrefix, w.nameCount, lease)
 	w.request(func() { w.objects[pack.Object] = rows })
 }
 
@@ -188,7 +192,7 @@ func (w *world) deleteObjects(objects []string) {
 	}
 }
 
-func (w *world) applyUpdate(update *metastore.EntryUpdate) {
+func (w *world) applyUpdate(update *packmeta.EntryUpdate) {
 	update.Snapshot = w.revision
 	w.index.Apply(update)
 	w.history = append(w.history, update)
@@ -201,10 +205,10 @@ func (w *world) transact(transaction func() error) (err error) {
 		switch {
 		case w.isFault(8):
 			w.delayed = append(w.delayed, func() { _ = transaction() })
-			err = metastore.ErrUnavailable
+			err = metaapi.ErrUnavailable
 		case w.isFault(7):
 			_ = transaction()
-			err = metastore.ErrUnavailable
+			err = metaapi.ErrUnavailable
 		default:
 			err = transaction()
 		}
@@ -237,15 +241,15 @@ func (c *modelCatalog) WaitForSnapshot(_ context.Context, snapshot int64) error 
 	return nil
 }
 
-func (c *modelCatalog) GetView() *metastore.View {
+func (c *modelCatalog) GetView() *clusterview.View {
 	limits := tenant.Limits{QueryTimeout: tenant.Duration(modelQueryTimeout)}
 	if c.defect == noGracePeriod {
 		limits.QueryTimeout = 0
 	}
-	return metastore.NewView(metastore.ViewContents{Revision: c.revision, Tenants: []tenant.Tenant{{ID: "acme", Limits: limits}}})
+	return clusterview.NewView(clusterview.ViewContents{Revision: c.revision, Tenants: []tenant.Tenant{{ID: "acme", Limits: limits}}})
 }
 
-func (c *modelCatalog) Refresh(context.Context) (view *metastore.View, _ error) {
+func (c *modelCatalog) Refresh(context.Context) (view *clusterview.View, _ error) {
 	c.request(func() { view = c.GetView() })
 	return view, nil
 }
@@ -262,7 +266,7 @@ func (c *modelCatalog) ListGarbage(context.Context) (records []metastore.Garbage
 	return records, nil
 }
 
-func (c *modelCatalog) ListBackups(context.Context) (backups []metastore.Backup, _ error) {
+func (c *modelCatalog) ListBackups(context.Context) (backups []recovery.Backup, _ error) {
 	c.request(func() {
 		for _, backup := range c.backups {
 			if c.defect != noBackups {
@@ -277,7 +281,7 @@ func (c *modelCatalog) transactFenced(transaction func() error) error {
 	term := c.ownTerm
 	return c.transact(func() error {
 		if term != c.term {
-			return metastore.ErrFenced
+			return metaapi.ErrFenced
 		}
 		return transaction()
 	})
@@ -292,25 +296,25 @@ func (c *modelCatalog) DeleteGarbage(_ context.Context, records []metastore.Garb
 	})
 }
 
-func (c *modelCatalog) SwapEntries(_ context.Context, swap *metastore.Swap) (revision int64, err error) {
+func (c *modelCatalog) SwapEntries(_ context.Context, swap *packmeta.Swap) (revision int64, err error) {
 	err = c.transactFenced(func() error {
 		if swap.BaseRevision != c.index.GetVersion().SwapRevision && c.defect != noSwapComparison {
-			return metastore.ErrConflict
+			return metaapi.ErrConflict
 		}
-		if slices.ContainsFunc(swap.Add, func(pack *metastore.Pack) bool { return !c.hasLease(pack.Object) }) {
-			return metastore.ErrLeaseExpired
+		if slices.ContainsFunc(swap.Add, func(pack *packmeta.Pack) bool { return !c.hasLease(pack.Object) }) {
+			return metaapi.ErrLeaseExpired
 		}
 		c.revision++
 		revision = c.revision
-		update := &metastore.EntryUpdate{SwapRevision: revision}
+		update := &packmeta.EntryUpdate{SwapRevision: revision}
 		for _, pack := range swap.Add {
-			update.Changes = append(update.Changes, metastore.EntryChange{Object: pack.Object, Pack: pack, Revision: revision})
+			update.Changes = append(update.Changes, packmeta.EntryChange{Object: pack.Object, Pack: pack, Revision: revision})
 		}
 		for object, removed := range swap.Trim {
-			update.Changes = append(update.Changes, metastore.EntryChange{Object: object, Removed: removed})
+			update.Changes = append(update.Changes, packmeta.EntryChange{Object: object, Removed: removed})
 		}
 		for _, replaced := range swap.Delete {
-			update.Changes = append(update.Changes, metastore.EntryChange{Object: replaced.Object, IsDeleted: true})
+			update.Changes = append(update.Changes, packmeta.EntryChange{Object: replaced.Object, IsDeleted: true})
 		}
 		if len(swap.Delete) > 0 && c.defect != noGarbageRecords {
 			c.garbage = append(c.garbage, metastore.GarbageRecord{BaseRevision: swap.BaseRevision, Revision: revision, Objects: swap.Delete})

@@ -15,7 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -27,14 +27,14 @@ func (w *world) runWriter() {
 		return
 	}
 	lease := w.grantLease()
-	pack := &metastore.Pack{Size: 2, Segments: []metastore.Segment{{RowCount: 1, Size: 1}, {Table: tenant.Spans, RowCount: 1, Offset: 1, Size: 1}}}
+	pack := &packmeta.Pack{Size: 2, Segments: []packmeta.Segment{{RowCount: 1, Size: 1}, {Table: tenant.Spans, RowCount: 1, Offset: 1, Size: 1}}}
 	firstRow := 2 * int(lease)
 	w.uploadPack(lease, pack, [][]int{{firstRow}, {firstRow + 1}})
 	_ = w.transact(func() error {
 		if w.hasLease(pack.Object) {
 			w.revision++
 			w.committedRows = append(w.committedRows, firstRow, firstRow+1)
-			w.applyUpdate(&metastore.EntryUpdate{Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: w.revision}}})
+			w.applyUpdate(&packmeta.EntryUpdate{Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: w.revision}}})
 		}
 		return nil
 	})
@@ -108,12 +108,12 @@ func (c *modelCatalog) runWatch() {
 func (c *modelCatalog) runCompaction() {
 	policy := planner.DefaultPolicy()
 	policy.MaxJobMergeCount = 1 + c.random.IntN(2)
-	plan := policy.PlanForced(c.Entries(metastore.TierWriter, metastore.TierFinal), planner.ForceRequest{Snapshot: c.revision})
+	plan := policy.PlanForced(c.Entries(packmeta.TierWriter, packmeta.TierFinal), planner.ForceRequest{Snapshot: c.revision})
 	if len(plan.Jobs) == 0 || c.isCalm && c.ownTerm != c.term {
 		return
 	}
 	job := plan.Jobs[c.random.IntN(len(plan.Jobs))]
-	pack := &metastore.Pack{Tier: metastore.TierFinal}
+	pack := &packmeta.Pack{Tier: packmeta.TierFinal}
 	rows := make([][]int, len(job.Merges))
 	for index, merge := range job.Merges {
 		for _, input := range merge.Inputs {
@@ -128,7 +128,7 @@ func (c *modelCatalog) runCompaction() {
 	lease := c.grantLease()
 	c.uploadPack(lease, pack, rows)
 	_ = swap.NewSwapper(c, c, nil).Commit(context.Background(), func(builder *swap.Builder) error {
-		return builder.ReplaceInputs(job, &compactorclient.Result{Packs: []*metastore.Pack{pack}})
+		return builder.ReplaceInputs(job, &compactorclient.Result{Packs: []*packmeta.Pack{pack}})
 	})
 	c.request(func() { c.revokeLease(lease) })
 }

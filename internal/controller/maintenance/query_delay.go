@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -20,7 +22,7 @@ type queryDelays struct {
 }
 
 // newQueryDelays needs a view that is newer than the garbage records.
-func newQueryDelays(view *metastore.View, getTime func() clustertime.Reading) queryDelays {
+func newQueryDelays(view *clusterview.View, getTime func() clustertime.Reading) queryDelays {
 	delays := queryDelays{limits: make(map[uint64]*tenant.Limits, view.GetTenantCount()), getTime: getTime}
 	for owner := range view.Tenants() {
 		delays.limits[owner.Incarnation] = &owner.Limits
@@ -46,7 +48,7 @@ func (d queryDelays) listDelays(record metastore.GarbageRecord) []time.Duration 
 }
 
 // computeSharedDelay returns the longest timeout of the sharers, or 0 once one of them is deleted or its data may have expired.
-func (d queryDelays) computeSharedDelay(tenants *metastore.GarbageTenants) (delay time.Duration) {
+func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants) (delay time.Duration) {
 	var shortestRetention time.Duration
 	for index, incarnation := range tenants.Sharers {
 		limits := d.limits[incarnation]

@@ -11,7 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -76,7 +76,7 @@ func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan, unreac
 		}
 		batch = slices.DeleteFunc(batch, func(planned *repair) bool { return planned.err != nil })
 		err := swap.CommitEach(ctx, r.swapper, batch, func(builder *swap.Builder, planned *repair) {
-			builder.UpdatePack(planned.entry.Object, func(pack *metastore.Pack) { pack.Locations = planned.locations })
+			builder.UpdatePack(planned.entry.Object, func(pack *packmeta.Pack) { pack.Locations = planned.locations })
 		})
 		if err != nil {
 			return err
@@ -95,7 +95,7 @@ func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan, unreac
 }
 
 // repairObject returns the locations of the object of entry after its repair. present lists those that have a copy.
-func (r *Reconciler) repairObject(ctx context.Context, entry metastore.Entry, present, unreachable []string) ([]string, error) {
+func (r *Reconciler) repairObject(ctx context.Context, entry packmeta.Entry, present, unreachable []string) ([]string, error) {
 	object, checksums := objstore.Object{Name: entry.Object, Locations: present}, entry.ListChecksums()
 	if !isSubset(present, entry.Locations) { // No scrub has covered a copy that the entry does not name.
 		if _, err := r.Objects.Scrub(ctx, object, entry.Size, checksums); err != nil {
@@ -164,7 +164,7 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 			return err
 		}
 		for _, name := range listing.unrecorded {
-			lease, err := metastore.ParseObjectLease(name)
+			lease, err := packmeta.ParseObjectLease(name)
 			_, isReplaced := replacedObjects[name]
 			if _, hasEntry := r.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
 				names = append(names, name)

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // repair is an object with too few copies or zones, or whose entry names the wrong locations.
 type repair struct {
-	entry metastore.Entry
+	entry packmeta.Entry
 	// locations lists the listed copies before the repair, and all copies after it.
 	locations []string
 	// isDegraded is false if the object lacks only a second zone.
@@ -58,7 +58,7 @@ func (r *Reconciler) planRepairs(inventories []*inventory, unreachable, delayed 
 	for _, listing := range inventories {
 		listings[listing.location] = listing
 	}
-	for entry := range r.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
+	for entry := range r.Entries.Entries(packmeta.TierWriter, packmeta.TierFinal) {
 		if entry.Revision > snapshot {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -115,7 +116,7 @@ func (s *Scrubber) scrubObjects(ctx context.Context) (unreadable []string, err e
 	s.reportCorruptObjects(wasCorrupt)
 	var names []string
 	var totalBytes int64
-	for entry := range s.Entries.Entries(metastore.TierWriter+1, metastore.TierFinal) {
+	for entry := range s.Entries.Entries(packmeta.TierWriter+1, packmeta.TierFinal) {
 		names = append(names, entry.Object)
 		totalBytes += entry.Size * int64(len(entry.Locations))
 	}
@@ -212,7 +213,7 @@ func (s *Scrubber) logCorruptCopies(name string, locations []string, scrubErr er
 }
 
 // isObjectListed reports whether one of entry's locations answers with its object.
-func (s *Scrubber) isObjectListed(ctx context.Context, entry metastore.Entry) bool {
+func (s *Scrubber) isObjectListed(ctx context.Context, entry packmeta.Entry) bool {
 	return slices.ContainsFunc(entry.Locations, func(location string) bool {
 		names, err := s.Objects.ListNames(ctx, location, entry.Object)
 		return err == nil && len(names) > 0
@@ -221,7 +222,7 @@ func (s *Scrubber) isObjectListed(ctx context.Context, entry metastore.Entry) bo
 
 // scrubBackupPack is scrubObject for a pack that only a backup names. It asks every location for a copy, because a repair does
 // not update a garbage record. Corruption is not a problem in the status, since it may be confined to files that no backup needs.
-func (s *Scrubber) scrubBackupPack(ctx context.Context, pack metastore.ReplacedObject) error {
+func (s *Scrubber) scrubBackupPack(ctx context.Context, pack packmeta.ReplacedObject) error {
 	locations := s.Objects.Locations()
 	errs := make([]error, len(locations))
 	var group sync.WaitGroup

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 // ListZoneProblems names the zones whose loss the object stores would not survive. An external service has no zone.
@@ -23,7 +23,7 @@ func (r *Reconciler) ListZoneProblems() (problems []api.Problem) {
 		return problems
 	}
 	for _, zone := range slices.Sorted(maps.Keys(locationsByZone)) {
-		hasOtherZone := slices.ContainsFunc(r.Views.GetView().Nodes, func(n metastore.Node) bool { return n.Zone != zone })
+		hasOtherZone := slices.ContainsFunc(r.Views.GetView().Nodes, func(n clusterview.Node) bool { return n.Zone != zone })
 		remainingCount := len(r.Objects.Locations()) - len(locationsByZone[zone])
 		switch {
 		case hasOtherZone && len(r.Objects.Locations()) == 1:

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -18,7 +19,7 @@ const (
 
 // planActivation divides the new partitions that have a leader. One is omitted while a member has not joined it: after the loss of
 // one other disk, the gate could not tell that member from a second lost disk, and would halt the partition.
-func (c *controller) planActivation(ctx context.Context, view *metastore.View, started []metastore.Partition) (activated, discarded []metastore.Partition) {
+func (c *controller) planActivation(ctx context.Context, view *clusterview.View, started []clusterview.Partition) (activated, discarded []clusterview.Partition) {
 	joinedCounts, previousTimes := c.countJoinedMembers(ctx, started), c.joinStartTimes
 	c.joinStartTimes = map[uint32]time.Time{}
 	for _, partition := range started {
@@ -30,7 +31,7 @@ func (c *controller) planActivation(ctx context.Context, view *metastore.View, s
 		case !isJoined && isDiscardable(view, partition):
 			discarded = append(discarded, partition)
 		case isJoined || isOlderThanRestore(view, partition) || hasDeadMember(view, partition) || time.Since(startTime) >= joinTimeout:
-			partition.State = metastore.PartitionActive
+			partition.State = clusterview.PartitionActive
 			activated = append(activated, partition)
 		default:
 			c.joinStartTimes[partition.ID] = startTime
@@ -40,7 +41,7 @@ func (c *controller) planActivation(ctx context.Context, view *metastore.View, s
 }
 
 // countJoinedMembers asks each member of partitions once. One that does not answer is not counted.
-func (c *controller) countJoinedMembers(ctx context.Context, partitions []metastore.Partition) map[uint32]int {
+func (c *controller) countJoinedMembers(ctx context.Context, partitions []clusterview.Partition) map[uint32]int {
 	ctx, cancel := context.WithTimeout(ctx, listReplicasTimeout)
 	defer cancel()
 	var names []string

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -22,8 +22,8 @@ func TestPartitionIsActivatedOnceItsThirdMemberHasJoined(t *testing.T) {
 			ctx, client := t.Context(), metastoretest.Start(t)
 			leadership, err := client.Campaign(ctx, "catalog-0")
 			require.NoError(t, err)
-			created, err := leadership.CreatePartitions(ctx, metastore.Partition{
-				Kind: metastore.PartitionShared, State: metastore.PartitionCreating, Members: [queue.ReplicaCount]string{"a", "b", "c"},
+			created, err := leadership.CreatePartitions(ctx, clusterview.Partition{
+				Kind: clusterview.PartitionShared, State: clusterview.PartitionCreating, Members: [queue.ReplicaCount]string{"a", "b", "c"},
 			})
 			require.NoError(t, err)
 			c := &controller{leadership: leadership, Dependencies: Dependencies{
@@ -38,19 +38,21 @@ func TestPartitionIsActivatedOnceItsThirdMemberHasJoined(t *testing.T) {
 				t.Cleanup(client.Register(member).Close)
 				c.RPC = member.RPC
 			}
-			view, err := c.Views.WaitUntil(ctx, func(view *metastore.View) bool { return len(listAvailableNodes(view, queueRole)) == queue.ReplicaCount })
+			view, err := c.Views.WaitUntil(ctx, func(view *clusterview.View) bool {
+				return len(listAvailableNodes(view, queueRole)) == queue.ReplicaCount
+			})
 			require.NoError(t, err)
-			advanceState := func() metastore.PartitionState {
+			advanceState := func() clusterview.PartitionState {
 				_, err := c.advanceStates(ctx, view)
 				require.NoError(t, err)
 				view, err = c.Views.Refresh(ctx)
 				require.NoError(t, err)
 				return view.Partitions[0].State
 			}
-			require.Equal(t, metastore.PartitionCreating, advanceState())
+			require.Equal(t, clusterview.PartitionCreating, advanceState())
 
 			hasThirdJoined.Store(!hasTimedOut)
-			for attempt := 0; view.Partitions[0].State != metastore.PartitionActive; attempt++ {
+			for attempt := 0; view.Partitions[0].State != clusterview.PartitionActive; attempt++ {
 				require.Less(t, attempt, 60, "the partition was not activated")
 				if clear(c.joinStartTimes); hasTimedOut {
 					c.joinStartTimes[created[0].ID] = time.Now().Add(-joinTimeout)

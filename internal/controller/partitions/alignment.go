@@ -5,14 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
 // alignWithCommit trims a data partition up to its committed position. If the partition does not have that position, no writer can
 // commit what gateways append to it, and either the queue or the metastore has lost writes. status was read after committed.
-func (c *controller) alignWithCommit(ctx context.Context, partition metastore.Partition, status queue.Status, committed metastore.Position) error {
+func (c *controller) alignWithCommit(ctx context.Context, partition clusterview.Partition, status queue.Status, committed clusterview.Position) error {
 	switch {
 	case status.Trimmed == queue.Position(committed):
 		return nil
@@ -28,9 +28,9 @@ func (c *controller) alignWithCommit(ctx context.Context, partition metastore.Pa
 }
 
 // alignConfirmedPositions skips the partitions that do not answer. The survey logs those.
-func (c *controller) alignConfirmedPositions(ctx context.Context, view *metastore.View) (time.Duration, error) {
-	return probeInterval, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if partition.Kind != metastore.PartitionClaims || partition.State != metastore.PartitionActive {
+func (c *controller) alignConfirmedPositions(ctx context.Context, view *clusterview.View) (time.Duration, error) {
+	return probeInterval, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
+		if partition.Kind != clusterview.PartitionClaims || partition.State != clusterview.PartitionActive {
 			return nil
 		}
 		if err := c.alignConfirmedPosition(ctx, partition.ID); !errors.Is(err, queue.ErrUnavailable) {
@@ -50,5 +50,5 @@ func (c *controller) alignConfirmedPosition(ctx context.Context, partition uint3
 	if err != nil {
 		return err
 	}
-	return c.leadership.RaiseConfirmedPosition(ctx, partition, metastore.Position(status.End))
+	return c.leadership.RaiseConfirmedPosition(ctx, partition, clusterview.Position(status.End))
 }

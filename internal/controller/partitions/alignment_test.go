@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
 // surveyLosses surveys twice, and returns the recorded losses.
-func (f *expiryFixture) surveyLosses() (losses []metastore.Loss) {
+func (f *expiryFixture) surveyLosses() (losses []clusterview.Loss) {
 	for range 2 {
 		_ = f.surveyPartitions(f.t.Context()) // A loss of claimed records is returned as an error.
 		_, err := f.alignConfirmedPositions(f.t.Context(), f.Views.GetView())
@@ -30,7 +31,7 @@ func TestSurveyReplacesALostConfirmedPosition(t *testing.T) {
 	rollBack := f.records.SavePartition(f.claimsID)
 	f.appendRecord(f.claimsID, []byte("lost"))
 	records := f.records.ListRecords(f.claimsID)
-	require.NoError(t, f.leadership.RaiseConfirmedPosition(t.Context(), f.claimsID, metastore.Position(records[1].Next)))
+	require.NoError(t, f.leadership.RaiseConfirmedPosition(t.Context(), f.claimsID, clusterview.Position(records[1].Next)))
 	require.Empty(t, f.surveyLosses())
 
 	rollBack()
@@ -46,7 +47,7 @@ func TestSurveyRecordsTheLossOfClaimedRecordsOfAnIdlePartition(t *testing.T) {
 	f := newExpiryFixture(t)
 	rollBack := f.records.SavePartition(f.dataID)
 	f.appendRecord(f.dataID, []byte("lost"))
-	advance := metastore.Advance{Partition: f.dataID, Epoch: 1, Next: metastore.Position(f.records.ListRecords(f.dataID)[0].Next)}
+	advance := metastore.Advance{Partition: f.dataID, Epoch: 1, Next: clusterview.Position(f.records.ListRecords(f.dataID)[0].Next)}
 	require.NoError(t, f.Partitions.RaiseClaimedPositions(t.Context(), []metastore.Advance{advance}))
 	require.Empty(t, f.surveyLosses())
 
@@ -59,9 +60,9 @@ func TestSurveyRecordsTheLossOfClaimedRecordsOfAnIdlePartition(t *testing.T) {
 func TestPartitionWithoutAConfirmedPositionIsCopiedFromTheNewerOfTwoLogs(t *testing.T) {
 	f := newExpiryFixture(t)
 	source, _ := f.Views.GetView().GetPartition(f.claimsID)
-	source.State, source.Members = metastore.PartitionDraining, [...]string{"deposed", "dead", "newest"}
-	require.NoError(t, f.Partitions.RecordLoss(t.Context(), metastore.Loss{Partition: source.ID, IsClaims: true})) // It deletes the position.
-	created, err := f.leadership.CreatePartitions(t.Context(), metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
+	source.State, source.Members = clusterview.PartitionDraining, [...]string{"deposed", "dead", "newest"}
+	require.NoError(t, f.Partitions.RecordLoss(t.Context(), clusterview.Loss{Partition: source.ID, IsClaims: true})) // It deletes the position.
+	created, err := f.leadership.CreatePartitions(t.Context(), clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	claims := []dedupclient.Claim{{RequestID: [16]byte{1}}}
 	ends := map[string]*queue.LogEnd{"deposed": {Term: 1, Position: queue.Position{Offset: 5}}}
@@ -78,7 +79,7 @@ func TestPartitionWithoutAConfirmedPositionIsCopiedFromTheNewerOfTwoLogs(t *test
 			return &queue.PrefixRecords{Payloads: [][]byte{dedupclient.EncodeClaims(claims)}, NextOffset: 1}, nil
 		},
 	}
-	log := []metastore.Partition{source, created[0]}
+	log := []clusterview.Partition{source, created[0]}
 	require.ErrorIs(t, mover.MoveClaims(t.Context(), log), metastore.ErrNoConfirmedPosition, "one member may lack committed claims")
 
 	ends["newest"] = &queue.LogEnd{Term: 2, Position: queue.Position{Offset: 1, Checksum: 7}}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 const (
@@ -19,19 +19,19 @@ const (
 	maxMoveFraction = 0.75
 )
 
-func (c *controller) assignOwners(ctx context.Context, view *metastore.View) (time.Duration, error) {
+func (c *controller) assignOwners(ctx context.Context, view *clusterview.View) (time.Duration, error) {
 	return time.Second, c.updatePartitions(ctx, planAssignment(view, c.loads.getLoads()))
 }
 
 type writerLoad struct {
-	metastore.Node
+	clusterview.Node
 	load       float64
-	partitions []metastore.Partition
+	partitions []clusterview.Partition
 }
 
 // planAssignment returns the data partitions whose owner must change: those
 // without an available owner, the stalled ones, and those that move from an overloaded writer.
-func planAssignment(view *metastore.View, measured loads) (changed []metastore.Partition) {
+func planAssignment(view *clusterview.View, measured loads) (changed []clusterview.Partition) {
 	var writers []*writerLoad
 	writersByName := map[string]*writerLoad{}
 	for _, n := range listAvailableNodes(view, writerclient.Role) {
@@ -47,18 +47,18 @@ func planAssignment(view *metastore.View, measured loads) (changed []metastore.P
 	if !isStallLocal {
 		targets = writers
 	}
-	getLoad := func(partition metastore.Partition) float64 {
+	getLoad := func(partition clusterview.Partition) float64 {
 		return idleLoad + measured.partitions[partition.ID].bytesPerSecond
 	}
 	compareLoads := func(a, b *writerLoad) int { return cmp.Compare(a.load, b.load) }
-	assign := func(w *writerLoad, partition metastore.Partition) {
+	assign := func(w *writerLoad, partition clusterview.Partition) {
 		w.partitions, w.load = append(w.partitions, partition), w.load+getLoad(partition)
 	}
 
-	var orphans []metastore.Partition
+	var orphans []clusterview.Partition
 	totalLoad := 0.0
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims || partition.State == metastore.PartitionCreating {
+		if partition.Kind == clusterview.PartitionClaims || partition.State == clusterview.PartitionCreating {
 			continue
 		}
 		totalLoad += getLoad(partition)
@@ -69,7 +69,7 @@ func planAssignment(view *metastore.View, measured loads) (changed []metastore.P
 			orphans = append(orphans, partition)
 		}
 	}
-	slices.SortStableFunc(orphans, func(a, b metastore.Partition) int { return cmp.Compare(getLoad(b), getLoad(a)) })
+	slices.SortStableFunc(orphans, func(a, b clusterview.Partition) int { return cmp.Compare(getLoad(b), getLoad(a)) })
 	for _, partition := range orphans {
 		assign(slices.MinFunc(targets, compareLoads), partition)
 	}

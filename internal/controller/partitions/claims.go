@@ -9,7 +9,8 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -18,10 +19,10 @@ import (
 const minSerialMovePercent = 20
 
 // listClaimLogs returns the partitions of each claim shard, in log order.
-func listClaimLogs(view *metastore.View) map[int][]metastore.Partition {
-	logs := map[int][]metastore.Partition{}
+func listClaimLogs(view *clusterview.View) map[int][]clusterview.Partition {
+	logs := map[int][]clusterview.Partition{}
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims {
+		if partition.Kind == clusterview.PartitionClaims {
 			logs[partition.ClaimShard] = append(logs[partition.ClaimShard], partition)
 		}
 	}
@@ -29,11 +30,11 @@ func listClaimLogs(view *metastore.View) map[int][]metastore.Partition {
 }
 
 // listSupersededClaimPartitions returns the active claims partitions that may be sealed, because deduplicators can enter the next one.
-func listSupersededClaimPartitions(view *metastore.View) (superseded []metastore.Partition) {
+func listSupersededClaimPartitions(view *clusterview.View) (superseded []clusterview.Partition) {
 	logs := listClaimLogs(view)
 	for shard := range len(logs) {
-		for log := logs[shard]; len(log) > 1 && log[1].State != metastore.PartitionCreating; log = log[1:] {
-			if log[0].State == metastore.PartitionActive {
+		for log := logs[shard]; len(log) > 1 && log[1].State != clusterview.PartitionCreating; log = log[1:] {
+			if log[0].State == clusterview.PartitionActive {
 				superseded = append(superseded, log[0])
 			}
 		}
@@ -42,14 +43,14 @@ func listSupersededClaimPartitions(view *metastore.View) (superseded []metastore
 }
 
 // isLastOfClaimLog reports whether partition is the newest of a claim shard. Deleting it could change the number of shards.
-func isLastOfClaimLog(view *metastore.View, partition metastore.Partition) bool {
+func isLastOfClaimLog(view *clusterview.View, partition clusterview.Partition) bool {
 	log := listClaimLogs(view)[partition.ClaimShard]
-	return partition.Kind == metastore.PartitionClaims && log[len(log)-1].ID == partition.ID
+	return partition.Kind == clusterview.PartitionClaims && log[len(log)-1].ID == partition.ID
 }
 
 // moveClaims runs until ctx ends. Each shard has its own loop, so that one without a quorum does not delay the others.
 func (c *controller) moveClaims(ctx context.Context) {
-	view, err := c.Views.WaitUntil(ctx, func(view *metastore.View) bool { return len(listClaimLogs(view)) > 0 })
+	view, err := c.Views.WaitUntil(ctx, func(view *clusterview.View) bool { return len(listClaimLogs(view)) > 0 })
 	if err != nil {
 		return
 	}
@@ -70,8 +71,8 @@ func (c *controller) moveClaims(ctx context.Context) {
 
 // moveShard moves one shard at a time to nodes that are short of space. A shard is stored twice until its move ends, so concurrent
 // moves could fill a WAL before any of them frees its source.
-func (c *controller) moveShard(ctx context.Context, mover *dedupclient.LogMover, log []metastore.Partition) error {
-	targetIndex := slices.IndexFunc(log, func(p metastore.Partition) bool { return p.State == metastore.PartitionActive })
+func (c *controller) moveShard(ctx context.Context, mover *dedupclient.LogMover, log []clusterview.Partition) error {
+	targetIndex := slices.IndexFunc(log, func(p clusterview.Partition) bool { return p.State == clusterview.PartitionActive })
 	if targetIndex <= 0 {
 		return nil
 	}
@@ -120,7 +121,7 @@ func (c *controller) MoveTickEnds(ctx context.Context, progress dedupclient.Move
 				claimEnds[target] = maxEnd
 			}
 		}
-		if err := c.storeExpiryState(ctx, state, record); !errors.Is(err, metastore.ErrConflict) {
+		if err := c.storeExpiryState(ctx, state, record); !errors.Is(err, metaapi.ErrConflict) {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -19,15 +19,15 @@ func (f *expiryFixture) replaceClaimsPartition(isStalled bool) {
 }
 
 // addClaimsPartition returns the shard's log, in which only the new partition is active.
-func (f *expiryFixture) addClaimsPartition() []metastore.Partition {
+func (f *expiryFixture) addClaimsPartition() []clusterview.Partition {
 	ctx := f.t.Context()
-	_, err := f.leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
+	_, err := f.leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(f.t, err)
 	view, err := f.Views.Refresh(ctx)
 	require.NoError(f.t, err)
 	log := listClaimLogs(view)[0]
 	for index := range len(log) - 1 {
-		log[index].State = metastore.PartitionDraining
+		log[index].State = clusterview.PartitionDraining
 	}
 	return log
 }
@@ -35,7 +35,7 @@ func (f *expiryFixture) addClaimsPartition() []metastore.Partition {
 // newMover confirms every claim, and returns the mover of a new controller.
 func (f *expiryFixture) newMover(isStalled bool) *dedupclient.LogMover {
 	ctx, records := f.t.Context(), f.records.ListRecords(f.claimsID)
-	require.NoError(f.t, f.leadership.RaiseConfirmedPosition(ctx, f.claimsID, metastore.Position(records[len(records)-1].Next)))
+	require.NoError(f.t, f.leadership.RaiseConfirmedPosition(ctx, f.claimsID, clusterview.Position(records[len(records)-1].Next)))
 	return &dedupclient.LogMover{
 		Queue: f.Queue, Store: f.leadership, Expiry: f.controller, SyncChangeLog: f.SyncChangeLog, IsStalled: func(uint32) bool { return isStalled },
 		ReadPrefix: func(_ context.Context, _ string, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {

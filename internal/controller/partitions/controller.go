@@ -14,7 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -52,8 +55,8 @@ type Dependencies struct {
 	Logger     *slog.Logger
 	// SyncChangeLog returns once a restore would bring back every change so far. A partition is activated only after it.
 	SyncChangeLog func(context.Context) error
-	// ListDeferredClaims returns the records with [metastore.ReasonClaimDeferred] that commits before the call have left.
-	ListDeferredClaims func(context.Context) ([]metastore.QuarantinedRecord, error)
+	// ListDeferredClaims returns the records with [packmeta.ReasonClaimDeferred] that commits before the call have left.
+	ListDeferredClaims func(context.Context) ([]packmeta.QuarantinedRecord, error)
 	// DropDuplicatePointers removes the quarantined pointers of commits before the call whose request has another winner.
 	DropDuplicatePointers func(context.Context) error
 }
@@ -97,7 +100,7 @@ func Run(ctx context.Context, leadership *metastore.Leadership, config Config, d
 }
 
 // repeatOnChange calls step after each change of the view, and after the delay that step returns.
-func (c *controller) repeatOnChange(ctx context.Context, name string, step func(context.Context, *metastore.View) (time.Duration, error)) {
+func (c *controller) repeatOnChange(ctx context.Context, name string, step func(context.Context, *clusterview.View) (time.Duration, error)) {
 	var backoff retry.Backoff
 	for ctx.Err() == nil {
 		view, err := c.Views.Refresh(ctx)
@@ -130,13 +133,13 @@ func (c *controller) repeat(ctx context.Context, name string, interval time.Dura
 }
 
 func (c *controller) logFailure(ctx context.Context, name string, err error) {
-	if ctx.Err() == nil && !errors.Is(err, metastore.ErrConflict) {
+	if ctx.Err() == nil && !errors.Is(err, metaapi.ErrConflict) {
 		c.Logger.Warn("controller step failed", "step", name, "error", fmt.Sprintf("%.500v", err))
 	}
 }
 
 // forEachPartition calls visit concurrently, each call with a timeout, and joins the errors.
-func forEachPartition(ctx context.Context, partitions []metastore.Partition, visit func(context.Context, metastore.Partition) error) error {
+func forEachPartition(ctx context.Context, partitions []clusterview.Partition, visit func(context.Context, clusterview.Partition) error) error {
 	failures := make([]error, len(partitions))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCalls)
@@ -154,11 +157,11 @@ func forEachPartition(ctx context.Context, partitions []metastore.Partition, vis
 }
 
 // readStatuses returns the status of each partition that is past its creation and answers.
-func (c *controller) readStatuses(ctx context.Context, view *metastore.View) (map[uint32]queue.Status, error) {
+func (c *controller) readStatuses(ctx context.Context, view *clusterview.View) (map[uint32]queue.Status, error) {
 	var mutex sync.Mutex
 	statuses := map[uint32]queue.Status{}
-	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if partition.State == metastore.PartitionCreating {
+	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
+		if partition.State == clusterview.PartitionCreating {
 			return nil
 		}
 		status, err := c.Queue.Status(ctx, partition.ID)
@@ -186,9 +189,9 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	view := c.Views.GetView()
 	statuses, err := c.readStatuses(ctx, view)
 	c.loads.update(view, statuses, positions, time.Now())
-	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
 		status, isFound := statuses[partition.ID]
-		if !isFound || partition.Kind == metastore.PartitionClaims {
+		if !isFound || partition.Kind == clusterview.PartitionClaims {
 			return nil
 		}
 		if err := c.alignWithCommit(ctx, partition, status, positions[partition.ID]); err != nil {
@@ -203,7 +206,7 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	}))
 }
 
-func (c *controller) updatePartitions(ctx context.Context, changed []metastore.Partition) error {
+func (c *controller) updatePartitions(ctx context.Context, changed []clusterview.Partition) error {
 	for partitions := range slices.Chunk(changed, maxBatchSize) {
 		if _, err := c.leadership.UpdatePartitions(ctx, partitions...); err != nil {
 			return err

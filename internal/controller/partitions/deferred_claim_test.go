@@ -7,14 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestDeferredClaimSuspendsExpiryWhileClaimsHaveSpace(t *testing.T) {
 	f := newExpiryFixture(t)
 	f.appendRecord(f.claimsID, []byte("claim"))
-	f.ListDeferredClaims = func(context.Context) ([]metastore.QuarantinedRecord, error) {
-		return []metastore.QuarantinedRecord{{Partition: f.dataID - 1}}, nil // The partition is deleted.
+	f.ListDeferredClaims = func(context.Context) ([]packmeta.QuarantinedRecord, error) {
+		return []packmeta.QuarantinedRecord{{Partition: f.dataID - 1}}, nil // The partition is deleted.
 	}
 	f.runTicks(2 * lifetimeTickCount)
 	require.Len(t, f.records.ListRecords(f.claimsID), 1)
@@ -42,7 +43,7 @@ func TestClaimsExpireOnlyAfterDuplicatePointersAreDropped(t *testing.T) {
 func TestOnlyADeferredClaimFromWithinTheWindowSuspendsExpiry(t *testing.T) {
 	t.Parallel()
 	pending := expiry{DataEnds: endPositions{2: {Offset: 5}, 4: {}}}
-	for record, expected := range map[metastore.QuarantinedRecord]bool{
+	for record, expected := range map[packmeta.QuarantinedRecord]bool{
 		{Partition: 2, QueueOffset: 4}: true, {Partition: 2, QueueOffset: 5}: false, {Partition: 3, QueueOffset: 9}: true, {Partition: 4}: false, {Partition: 5}: false,
 	} {
 		require.Equal(t, expected, pending.coversRecord(record), "%+v", record)
@@ -66,7 +67,7 @@ func TestLossLongBeforeAnUpgradeCausesNoLookups(t *testing.T) {
 	t.Parallel()
 	f := newExpiryFixture(t)
 	for _, age := range []time.Duration{2 * time.Hour, 0} {
-		require.NoError(t, f.Partitions.RecordLoss(t.Context(), metastore.Loss{Partition: f.claimsID, IsClaims: true, Time: time.Now().Add(-age)}))
+		require.NoError(t, f.Partitions.RecordLoss(t.Context(), clusterview.Loss{Partition: f.claimsID, IsClaims: true, Time: time.Now().Add(-age)}))
 		require.NoError(t, f.leadership.InitializeClaimHorizon(t.Context(), time.Now(), time.Hour))
 		horizon, err := f.Partitions.ReadClaimHorizon(t.Context())
 		require.NoError(t, err)

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -94,7 +96,7 @@ func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnd
 }
 
 // isDue reports whether every data partition is committed up to DataEnds. A deleted partition was committed to its end.
-func (e *expiry) isDue(committed map[uint32]metastore.Position) bool {
+func (e *expiry) isDue(committed map[uint32]clusterview.Position) bool {
 	for id, end := range e.DataEnds {
 		if position, exists := committed[id]; exists && position.Offset < end.Offset {
 			return false
@@ -104,7 +106,7 @@ func (e *expiry) isDue(committed map[uint32]metastore.Position) bool {
 }
 
 // coversRecord reports whether a record was appended before DataEnds was read. Partition IDs only grow.
-func (e *expiry) coversRecord(record metastore.QuarantinedRecord) bool {
+func (e *expiry) coversRecord(record packmeta.QuarantinedRecord) bool {
 	if end, exists := e.DataEnds[record.Partition]; exists {
 		return record.QueueOffset < end.Offset
 	}
@@ -178,7 +180,7 @@ func (c *controller) expireClaims(ctx context.Context) error {
 	claimEnds, dataEnds := endPositions{}, endPositions{}
 	var claimsPercent, dataPercent int64
 	for id, backlog := range backlogs {
-		if partition, _ := view.GetPartition(id); partition.Kind == metastore.PartitionClaims {
+		if partition, _ := view.GetPartition(id); partition.Kind == clusterview.PartitionClaims {
 			claimEnds[id], claimsPercent = backlog.End, max(claimsPercent, backlog.UsedPercent)
 		} else {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
@@ -196,19 +198,19 @@ func (c *controller) expireClaims(ctx context.Context) error {
 
 // flushPartitions flushes each partition that is past its creation, and updates state.Ends. It records the loss of a partition that
 // lacks its previous end.
-func (c *controller) flushPartitions(ctx context.Context, view *metastore.View, state *expiryState) (map[uint32]queue.Backlog, error) {
+func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View, state *expiryState) (map[uint32]queue.Backlog, error) {
 	var mutex sync.Mutex
 	backlogs, previousEnds := map[uint32]queue.Backlog{}, state.Ends
 	state.Ends = endPositions{}
-	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if partition.State == metastore.PartitionCreating {
+	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
+		if partition.State == clusterview.PartitionCreating {
 			return nil
 		}
 		backlog, err := c.Queue.FlushPartition(ctx, partition.ID, previousEnds[partition.ID])
 		hasDiverged := errors.Is(err, queue.ErrDiverged)
 		if hasDiverged {
 			if backlog, err = c.Queue.FlushPartition(ctx, partition.ID, queue.Position{}); err == nil {
-				err = c.Partitions.RecordLoss(ctx, metastore.Loss{Partition: partition.ID, IsClaims: partition.Kind == metastore.PartitionClaims, Time: clock.Now()})
+				err = c.Partitions.RecordLoss(ctx, clusterview.Loss{Partition: partition.ID, IsClaims: partition.Kind == clusterview.PartitionClaims, Time: clock.Now()})
 			}
 		}
 		mutex.Lock()
@@ -226,7 +228,7 @@ func (c *controller) flushPartitions(ctx context.Context, view *metastore.View, 
 	return backlogs, err
 }
 
-func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View, state *expiryState) error {
+func (c *controller) trimExpiredClaims(ctx context.Context, view *clusterview.View, state *expiryState) error {
 	if state.Pending == nil {
 		return nil
 	}
@@ -256,7 +258,7 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 	}
 	claimEnds := state.Pending.ClaimEnds
 	state.Pending = nil
-	return forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+	return forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
 		end := claimEnds[partition.ID]
 		if end.Offset == 0 {
 			return nil

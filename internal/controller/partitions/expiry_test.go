@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 )
@@ -17,8 +19,8 @@ func TestClaimsExpireAfterARollbackOfTheQueue(t *testing.T) {
 	ctx, client, records := t.Context(), metastoretest.Start(t), queuetest.New()
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	claims := metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive}
-	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionDraining}, claims, claims)
+	claims := clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive}
+	created, err := leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionDraining}, claims, claims)
 	require.NoError(t, err)
 	payload := []byte("record")
 	for _, partition := range created {
@@ -33,16 +35,16 @@ func TestClaimsExpireAfterARollbackOfTheQueue(t *testing.T) {
 	require.NoError(t, err)
 	c := &controller{Dependencies: Dependencies{Partitions: client.PartitionStore, Records: client.RecordStore, Queue: records, Logger: slog.New(slog.DiscardHandler)}}
 	c.DropDuplicatePointers = func(context.Context) error { return nil }
-	c.ListDeferredClaims = func(context.Context) ([]metastore.QuarantinedRecord, error) { return nil, nil }
+	c.ListDeferredClaims = func(context.Context) ([]packmeta.QuarantinedRecord, error) { return nil, nil }
 	state := expiryState{Pending: &expiry{ClaimEnds: endPositions{rolledBack: lost, intact: end}, DataEnds: endPositions{data.ID: end}}}
 
 	require.NoError(t, c.trimExpiredClaims(ctx, view, &state))
 	require.NotNil(t, state.Pending, "a draining partition that can be committed is waited for")
 
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch, Next: metastore.Position(lost), Generation: 1}}})
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch, Next: clusterview.Position(lost), Generation: 1}}})
 	require.NoError(t, err)
-	require.NoError(t, c.alignWithCommit(ctx, data, queue.Status{End: end}, metastore.Position(lost)))
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch + 1, Next: metastore.Position(end)}}})
+	require.NoError(t, c.alignWithCommit(ctx, data, queue.Status{End: end}, clusterview.Position(lost)))
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch + 1, Next: clusterview.Position(end)}}})
 	require.NoError(t, err)
 	require.NoError(t, c.trimExpiredClaims(ctx, view, &state))
 	require.Nil(t, state.Pending)

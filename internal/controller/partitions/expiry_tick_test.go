@@ -11,8 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/inflight"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
@@ -52,8 +53,8 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	ctx, client := t.Context(), metastoretest.Start(t)
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive},
-		metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
+	created, err := leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive},
+		clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	gateway, requestAge := nodetest.Start(t, gatewayRole, "gateway-0"), new(atomic.Int64)
 	inflight.GetOldestAge.Handle(gateway.Mux, func(context.Context, *struct{}) (*time.Duration, error) {
@@ -61,7 +62,7 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	})
 	t.Cleanup(client.Register(gateway).Close)
 	views, records := client.WatchView(""), &flushFaultQueue{Queue: queuetest.New(), usedPercents: map[uint32]int64{}}
-	_, err = views.WaitUntil(ctx, func(view *metastore.View) bool { return len(listAvailableNodes(view, gatewayRole)) > 0 })
+	_, err = views.WaitUntil(ctx, func(view *clusterview.View) bool { return len(listAvailableNodes(view, gatewayRole)) > 0 })
 	require.NoError(t, err)
 	return &expiryFixture{t: t, requestAge: requestAge, records: records, dataID: created[0].ID, claimsID: created[1].ID, controller: &controller{
 		Config: Config{DeduplicationWindow: time.Second}, leadership: leadership,
@@ -69,7 +70,7 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 			Partitions: client.PartitionStore, Records: client.RecordStore, Views: views, Queue: records, Logger: slog.New(slog.DiscardHandler),
 			RPC: gateway.RPC, SyncChangeLog: func(context.Context) error { return nil },
 			DropDuplicatePointers: func(context.Context) error { return nil },
-			ListDeferredClaims:    func(context.Context) ([]metastore.QuarantinedRecord, error) { return nil, nil },
+			ListDeferredClaims:    func(context.Context) ([]packmeta.QuarantinedRecord, error) { return nil, nil },
 		},
 	}}
 }
@@ -127,14 +128,14 @@ func TestFullQueueSuspendsExpiryWhileClaimsHaveSpace(t *testing.T) {
 
 func TestTickRecordsEachRollbackOnce(t *testing.T) {
 	f := newExpiryFixture(t)
-	var expected []metastore.Loss
+	var expected []clusterview.Loss
 	for _, partition := range []uint32{f.dataID, f.claimsID} {
 		rollBack := f.records.SavePartition(partition)
 		f.appendRecord(partition, []byte("lost"))
 		f.runTicks(lifetimeTickCount - 1)
 		rollBack()
 		f.runTicks(2)
-		expected = append(expected, metastore.Loss{Partition: partition, IsClaims: partition == f.claimsID})
+		expected = append(expected, clusterview.Loss{Partition: partition, IsClaims: partition == f.claimsID})
 	}
 	view, err := f.Views.Refresh(t.Context())
 	require.NoError(t, err)

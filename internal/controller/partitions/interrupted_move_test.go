@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -33,7 +33,7 @@ func (f *expiryFixture) appendAgedClaims(claimCount, tickDistance int) (claims [
 	return claims
 }
 
-func (f *expiryFixture) finishMove(mover *dedupclient.LogMover, log []metastore.Partition) {
+func (f *expiryFixture) finishMove(mover *dedupclient.LogMover, log []clusterview.Partition) {
 	require.NoError(f.t, mover.MoveClaims(f.t.Context(), log))
 	f.claimsID = log[len(log)-1].ID
 }

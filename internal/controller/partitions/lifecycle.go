@@ -6,25 +6,25 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
 // advanceStates activates the partitions that their members have started, and
 // seals and deletes the draining data partitions.
-func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (time.Duration, error) {
+func (c *controller) advanceStates(ctx context.Context, view *clusterview.View) (time.Duration, error) {
 	var mutex sync.Mutex
-	var started, discarded []metastore.Partition
+	var started, discarded []clusterview.Partition
 	delay := surveyInterval
 	for _, partition := range view.Partitions {
-		if partition.State == metastore.PartitionDraining && partition.Kind != metastore.PartitionClaims {
+		if partition.State == clusterview.PartitionDraining && partition.Kind != clusterview.PartitionClaims {
 			delay = drainInterval
 		}
 	}
-	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
 		switch partition.State {
-		case metastore.PartitionCreating:
+		case clusterview.PartitionCreating:
 			if _, err := c.Queue.Status(ctx, partition.ID); err != nil {
 				if isDiscardable(view, partition) {
 					mutex.Lock()
@@ -36,11 +36,11 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 			mutex.Lock()
 			defer mutex.Unlock()
 			started = append(started, partition)
-		case metastore.PartitionDraining:
-			if partition.Kind != metastore.PartitionClaims {
+		case clusterview.PartitionDraining:
+			if partition.Kind != clusterview.PartitionClaims {
 				return c.drainPartition(ctx, partition)
 			}
-		case metastore.PartitionActive:
+		case clusterview.PartitionActive:
 		}
 		return nil
 	})
@@ -59,16 +59,16 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 
 // isDiscardable reports whether a partition that is being created may be deleted without its members.
 // Nothing was appended to it, unless a restore has undone its activation.
-func isDiscardable(view *metastore.View, partition metastore.Partition) bool {
+func isDiscardable(view *clusterview.View, partition clusterview.Partition) bool {
 	return hasDeadMember(view, partition) && !isOlderThanRestore(view, partition) && !isLastOfClaimLog(view, partition)
 }
 
-func isOlderThanRestore(view *metastore.View, partition metastore.Partition) bool {
-	return view.Revision-partition.Revision >= metastore.RestoreRevisionBump
+func isOlderThanRestore(view *clusterview.View, partition clusterview.Partition) bool {
+	return view.Revision-partition.Revision >= clusterview.RestoreRevisionBump
 }
 
 // drainPartition deletes a data partition once it is sealed and trimmed to its end. It is trimmed only up to a commit.
-func (c *controller) drainPartition(ctx context.Context, partition metastore.Partition) error {
+func (c *controller) drainPartition(ctx context.Context, partition clusterview.Partition) error {
 	status, err := c.Queue.Seal(ctx, partition.ID, nil)
 	if !errors.Is(err, queue.ErrDeleted) && (err != nil || status.Trimmed.Offset < status.End.Offset) {
 		return err
@@ -77,7 +77,7 @@ func (c *controller) drainPartition(ctx context.Context, partition metastore.Par
 }
 
 // deletePartition deletes a sealed partition from its members, and then from the metastore.
-func (c *controller) deletePartition(ctx context.Context, partition metastore.Partition) error {
+func (c *controller) deletePartition(ctx context.Context, partition clusterview.Partition) error {
 	if err := c.Queue.Delete(ctx, partition.ID); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -41,7 +41,7 @@ type loadTracker struct {
 	current    loads
 }
 
-func (t *loadTracker) update(view *metastore.View, statuses map[uint32]queue.Status, committed map[uint32]metastore.Position, now time.Time) {
+func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.Status, committed map[uint32]clusterview.Position, now time.Time) {
 	const smoothing = 0.5
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -52,7 +52,7 @@ func (t *loadTracker) update(view *metastore.View, statuses map[uint32]queue.Sta
 	isContinuous := now.Sub(t.lastUpdate) < 2*surveyInterval
 	for _, partition := range view.Partitions {
 		status, hasAnswered := statuses[partition.ID]
-		if !hasAnswered || partition.Kind == metastore.PartitionClaims {
+		if !hasAnswered || partition.Kind == clusterview.PartitionClaims {
 			continue
 		}
 		previous, isKnown := t.current.partitions[partition.ID]

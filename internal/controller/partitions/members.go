@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -16,16 +16,16 @@ const maxMembershipSpread = 3
 // Invariant: selectMembers returns, of the triples that span the most zones, one that holds the fewest partitions. So each
 // replacement that canSpanMoreZones or selectForRebalance causes is an improvement, and placement converges.
 type memberSelector struct {
-	view *metastore.View
+	view *clusterview.View
 	// nodes holds the available queue nodes. maxZoneCount is the number of zones that a partition on them can span.
-	nodes        []metastore.Node
+	nodes        []clusterview.Node
 	maxZoneCount int
 	// isFullyZoned is false while one of nodes has no zone, as during the restarts that give an existing cluster its zones.
 	isFullyZoned               bool
 	memberCounts, leaderCounts map[string]int
 }
 
-func newMemberSelector(view *metastore.View) *memberSelector {
+func newMemberSelector(view *clusterview.View) *memberSelector {
 	s := &memberSelector{view: view, nodes: listAvailableNodes(view, queueRole), memberCounts: map[string]int{}, leaderCounts: map[string]int{}}
 	zones := map[string]bool{}
 	for _, n := range s.nodes {
@@ -57,7 +57,7 @@ func (s *memberSelector) countZones(members [queue.ReplicaCount]string) int {
 // Ties are broken in a fixed order, so the same triples recur. A node then has few peers, and one write to each and one fsync
 // carry a round of all its partitions (journal/ingest-density.md).
 func (s *memberSelector) selectMembers() [queue.ReplicaCount]string {
-	slices.SortStableFunc(s.nodes, func(a, b metastore.Node) int {
+	slices.SortStableFunc(s.nodes, func(a, b clusterview.Node) int {
 		return cmp.Or(cmp.Compare(s.memberCounts[a.Name], s.memberCounts[b.Name]), cmp.Compare(a.Name, b.Name))
 	})
 	var firstOfZone, others []string
@@ -76,12 +76,12 @@ func (s *memberSelector) selectMembers() [queue.ReplicaCount]string {
 }
 
 // canSpanMoreZones reports whether a replacement of partition would be in more zones.
-func (s *memberSelector) canSpanMoreZones(partition metastore.Partition) bool {
+func (s *memberSelector) canSpanMoreZones(partition clusterview.Partition) bool {
 	return s.isFullyZoned && s.countZones(partition.Members) < s.maxZoneCount
 }
 
 // selectForRebalance returns at most one candidate that has a member whose replica a much emptier node can take without the loss of a zone.
-func (s *memberSelector) selectForRebalance(candidates []metastore.Partition) []metastore.Partition {
+func (s *memberSelector) selectForRebalance(candidates []clusterview.Partition) []clusterview.Partition {
 	for _, partition := range candidates {
 		for index, member := range partition.Members {
 			for _, n := range s.nodes {
@@ -89,7 +89,7 @@ func (s *memberSelector) selectForRebalance(candidates []metastore.Partition) []
 				moved[index] = n.Name
 				if s.memberCounts[member]-s.memberCounts[n.Name] > maxMembershipSpread && !slices.Contains(partition.Members[:], n.Name) &&
 					s.countZones(moved) >= s.maxZoneCount && !hasDownMember(s.view, partition) {
-					return []metastore.Partition{partition}
+					return []clusterview.Partition{partition}
 				}
 			}
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 func TestSpreadWaitsOnlyWhileMoreNodesAreExpected(t *testing.T) {
@@ -15,7 +15,7 @@ func TestSpreadWaitsOnlyWhileMoreNodesAreExpected(t *testing.T) {
 	now := time.Now()
 	isSettledAfter := func(delay time.Duration) bool {
 		now = now.Add(delay)
-		return tracker.observeView(metastore.NewView(m.ViewContents), now)
+		return tracker.observeView(clusterview.NewView(m.ViewContents), now)
 	}
 	m.addNodes(queueRole, 6)
 	require.False(t, isSettledAfter(0))

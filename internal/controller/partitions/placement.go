@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -23,11 +23,11 @@ const (
 	maxOverflowRatio = 8
 )
 
-func listAvailableNodes(view *metastore.View, role string) []metastore.Node {
-	return slices.DeleteFunc(view.ListNodes(role), func(n metastore.Node) bool { return !n.IsAvailable() })
+func listAvailableNodes(view *clusterview.View, role string) []clusterview.Node {
+	return slices.DeleteFunc(view.ListNodes(role), func(n clusterview.Node) bool { return !n.IsAvailable() })
 }
 
-func (c *controller) placePartitions(ctx context.Context, view *metastore.View) (time.Duration, error) {
+func (c *controller) placePartitions(ctx context.Context, view *clusterview.View) (time.Duration, error) {
 	if view.RollbackEvidence != "" || view.Restore.Revision != 0 { // Another store has issued, or may issue, the same partition IDs.
 		return surveyInterval, nil
 	}
@@ -51,46 +51,46 @@ func (c *controller) placePartitions(ctx context.Context, view *metastore.View) 
 
 // planPlacement returns the partitions to create, and those that must start to drain. A replacement is active before the
 // partition that it replaces is sealed. Without isSettled, no partition is replaced to improve the spread over zones or nodes.
-func planPlacement(view *metastore.View, initialClaimShards int, isSettled bool, isStalled func(partition uint32) bool) (created, drained []metastore.Partition) {
+func planPlacement(view *clusterview.View, initialClaimShards int, isSettled bool, isStalled func(partition uint32) bool) (created, drained []clusterview.Partition) {
 	selector := newMemberSelector(view)
 	if len(selector.nodes) < queue.ReplicaCount {
 		return nil, nil
 	}
 	// pendingCounts has the partitions of each kind that will remain, but are not active yet.
-	pendingCounts := map[metastore.PartitionKind]int{}
-	createPartition := func(kind metastore.PartitionKind, claimShard int) {
+	pendingCounts := map[clusterview.PartitionKind]int{}
+	createPartition := func(kind clusterview.PartitionKind, claimShard int) {
 		pendingCounts[kind]++
-		created = append(created, metastore.Partition{Kind: kind, ClaimShard: claimShard, State: metastore.PartitionCreating, Members: selector.selectMembers()})
+		created = append(created, clusterview.Partition{Kind: kind, ClaimShard: claimShard, State: clusterview.PartitionCreating, Members: selector.selectMembers()})
 	}
 
-	var shared, free, obsolete []metastore.Partition
+	var shared, free, obsolete []clusterview.Partition
 	overflowCount, isDraining := 0, false
 	// isShardPlaced records for each claim shard whether its newest partition remains.
 	isShardPlaced := map[int]bool{}
 	for _, partition := range view.Partitions {
-		isClaims := partition.Kind == metastore.PartitionClaims
+		isClaims := partition.Kind == clusterview.PartitionClaims
 		isObsolete := hasDrainingMember(view, partition) || hasDeadMember(view, partition) || isSettled && selector.canSpanMoreZones(partition) ||
 			isStalled(partition.ID) && hasDownMember(view, partition) // Every commit waits for it, so it is replaced before the member is dead.
 		if isClaims {
-			isShardPlaced[partition.ClaimShard] = !isObsolete && partition.State != metastore.PartitionDraining
+			isShardPlaced[partition.ClaimShard] = !isObsolete && partition.State != clusterview.PartitionDraining
 		}
-		if partition.State == metastore.PartitionDraining {
+		if partition.State == clusterview.PartitionDraining {
 			isDraining = isDraining || !isClaims
 			continue
 		}
 		if isObsolete {
-			if !isClaims && partition.State == metastore.PartitionActive {
+			if !isClaims && partition.State == clusterview.PartitionActive {
 				obsolete = append(obsolete, partition)
 			}
 			continue
 		}
 		selector.countMembers(partition.Members)
-		if partition.State == metastore.PartitionCreating {
+		if partition.State == clusterview.PartitionCreating {
 			pendingCounts[partition.Kind]++
 		}
 		switch {
 		case isClaims:
-		case partition.Kind == metastore.PartitionShared:
+		case partition.Kind == clusterview.PartitionShared:
 			shared = append(shared, partition)
 		default:
 			overflowCount++
@@ -102,23 +102,23 @@ func planPlacement(view *metastore.View, initialClaimShards int, isSettled bool,
 
 	for shard := range cmp.Or(len(isShardPlaced), initialClaimShards) {
 		if !isShardPlaced[shard] {
-			createPartition(metastore.PartitionClaims, shard)
+			createPartition(clusterview.PartitionClaims, shard)
 		}
 	}
 	// A writer that is down keeps its share, so that a crash does not reshape the queue.
-	writerCount := len(slices.DeleteFunc(view.ListNodes(writerclient.Role), func(n metastore.Node) bool { return n.IsDraining }))
+	writerCount := len(slices.DeleteFunc(view.ListNodes(writerclient.Role), func(n clusterview.Node) bool { return n.IsDraining }))
 	sharedTarget := max(minSharedCount, sharedPerWriter*writerCount, len(selector.nodes))
 	freeTarget := max(minFreeOverflowCount, writerCount/2)
 	for range sharedTarget - len(shared) {
-		createPartition(metastore.PartitionShared, 0)
+		createPartition(clusterview.PartitionShared, 0)
 	}
 	for range min(freeTarget-len(free), maxOverflowRatio*freeTarget-overflowCount) {
-		createPartition(metastore.PartitionOverflow, 0)
+		createPartition(clusterview.PartitionOverflow, 0)
 	}
 
 	drained = listSupersededClaimPartitions(view)
 	// Each pending partition delays the drain of one other, so one that never becomes active does not block the rest.
-	delayedCounts := map[metastore.PartitionKind]int{}
+	delayedCounts := map[clusterview.PartitionKind]int{}
 	for _, partition := range obsolete {
 		if delayedCounts[partition.Kind]++; delayedCounts[partition.Kind] > pendingCounts[partition.Kind] {
 			drained = append(drained, partition)
@@ -136,26 +136,26 @@ func planPlacement(view *metastore.View, initialClaimShards int, isSettled bool,
 		}
 	}
 	for index := range drained {
-		drained[index].State = metastore.PartitionDraining
+		drained[index].State = clusterview.PartitionDraining
 	}
 	return created, drained
 }
 
-func hasMember(view *metastore.View, partition metastore.Partition, isMatch func(metastore.Node) bool) bool {
+func hasMember(view *clusterview.View, partition clusterview.Partition, isMatch func(clusterview.Node) bool) bool {
 	return slices.ContainsFunc(partition.Members[:], func(name string) bool {
 		member, exists := view.GetNode(name)
 		return exists && isMatch(member)
 	})
 }
 
-func hasDrainingMember(view *metastore.View, partition metastore.Partition) bool {
-	return hasMember(view, partition, func(n metastore.Node) bool { return n.IsDraining })
+func hasDrainingMember(view *clusterview.View, partition clusterview.Partition) bool {
+	return hasMember(view, partition, func(n clusterview.Node) bool { return n.IsDraining })
 }
 
-func hasDownMember(view *metastore.View, partition metastore.Partition) bool {
-	return hasMember(view, partition, func(n metastore.Node) bool { return !n.IsLive })
+func hasDownMember(view *clusterview.View, partition clusterview.Partition) bool {
+	return hasMember(view, partition, func(n clusterview.Node) bool { return !n.IsLive })
 }
 
-func hasDeadMember(view *metastore.View, partition metastore.Partition) bool {
-	return hasMember(view, partition, metastore.Node.IsDead)
+func hasDeadMember(view *clusterview.View, partition clusterview.Partition) bool {
+	return hasMember(view, partition, clusterview.Node.IsDead)
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 // requireZoneCount checks that every partition is on live nodes in zoneCount zones.
 func (m *model) requireZoneCount(t *testing.T, zoneCount int) {
 	t.Helper()
-	view := metastore.NewView(m.ViewContents)
+	view := clusterview.NewView(m.ViewContents)
 	for _, partition := range m.Partitions {
 		zones := map[string]bool{}
 		for _, name := range partition.Members {
@@ -56,10 +56,10 @@ func TestPartitionsSpanTheAvailableZones(t *testing.T) {
 		m.requireZoneCount(t, 3)
 
 		spreadID := m.NextPartitionID
-		m.setZoneDown("a", metastore.ReplacementDelay/2)
+		m.setZoneDown("a", clusterview.ReplacementDelay/2)
 		m.converge(t, loads{})
 		require.Equal(t, spreadID, m.NextPartitionID, "seed %d: partitions moved before the replacement delay", seed)
-		m.setZoneDown("a", metastore.ReplacementDelay)
+		m.setZoneDown("a", clusterview.ReplacementDelay)
 		m.converge(t, loads{})
 		m.requireZoneCount(t, 2)
 
@@ -84,7 +84,7 @@ func TestPartitionThatStaysInCreationDelaysOnlyOneDrain(t *testing.T) {
 	oldCount := len(m.Partitions)
 	m.addNodes(queueRole, 1)
 	m.Nodes[0].IsDraining = true
-	created, drained := planPlacement(metastore.NewView(m.ViewContents), 8, true, isNeverStalled)
+	created, drained := planPlacement(clusterview.NewView(m.ViewContents), 8, true, isNeverStalled)
 	require.Len(t, created, oldCount)
 	require.Empty(t, drained)
 	for _, stuckIndex := range []int{0, 8, oldCount - 1} {
@@ -92,26 +92,26 @@ func TestPartitionThatStaysInCreationDelaysOnlyOneDrain(t *testing.T) {
 		contents.Partitions = slices.Clone(contents.Partitions)
 		for index, partition := range created {
 			if partition.ID = uint32(100 + index); index != stuckIndex {
-				partition.State = metastore.PartitionActive
+				partition.State = clusterview.PartitionActive
 			}
 			contents.Partitions = append(contents.Partitions, partition)
 		}
-		_, drained = planPlacement(metastore.NewView(contents), 8, true, isNeverStalled)
+		_, drained = planPlacement(clusterview.NewView(contents), 8, true, isNeverStalled)
 		require.Len(t, drained, oldCount-1, "a %s partition is stuck", created[stuckIndex].Kind)
 	}
 }
 
 func TestOnlyPartitionsWithoutRecordsAreDiscarded(t *testing.T) {
-	newPartition := func(id uint32, kind metastore.PartitionKind, member string, revision int64) metastore.Partition {
-		return metastore.Partition{ID: id, Kind: kind, State: metastore.PartitionCreating, Members: [3]string{member}, Revision: revision}
+	newPartition := func(id uint32, kind clusterview.PartitionKind, member string, revision int64) clusterview.Partition {
+		return clusterview.Partition{ID: id, Kind: kind, State: clusterview.PartitionCreating, Members: [3]string{member}, Revision: revision}
 	}
-	const revision = metastore.RestoreRevisionBump + 10
-	view := metastore.NewView(metastore.ViewContents{
-		Revision: revision, Nodes: []metastore.Node{{Name: "dead"}, {Name: "down", DownSince: time.Now()}},
-		Partitions: []metastore.Partition{
-			newPartition(1, metastore.PartitionShared, "dead", revision), newPartition(2, metastore.PartitionClaims, "dead", revision),
-			newPartition(3, metastore.PartitionShared, "down", revision), newPartition(4, metastore.PartitionShared, "dead", 5),
-			newPartition(5, metastore.PartitionClaims, "dead", revision),
+	const revision = clusterview.RestoreRevisionBump + 10
+	view := clusterview.NewView(clusterview.ViewContents{
+		Revision: revision, Nodes: []clusterview.Node{{Name: "dead"}, {Name: "down", DownSince: time.Now()}},
+		Partitions: []clusterview.Partition{
+			newPartition(1, clusterview.PartitionShared, "dead", revision), newPartition(2, clusterview.PartitionClaims, "dead", revision),
+			newPartition(3, clusterview.PartitionShared, "down", revision), newPartition(4, clusterview.PartitionShared, "dead", 5),
+			newPartition(5, clusterview.PartitionClaims, "dead", revision),
 		},
 	})
 	for _, partition := range view.Partitions {
@@ -147,14 +147,14 @@ func TestStalledClaimsPartitionIsReplacedBeforeItsMemberIsDead(t *testing.T) {
 	m.converge(t, loads{})
 	stalled := m.Partitions[0]
 	isStalled := func(partition uint32) bool { return partition == stalled.ID }
-	created, _ := planPlacement(metastore.NewView(m.ViewContents), 8, true, isStalled)
+	created, _ := planPlacement(clusterview.NewView(m.ViewContents), 8, true, isStalled)
 	require.Empty(t, created, "every member is live")
 
-	member := &m.Nodes[slices.IndexFunc(m.Nodes, func(n metastore.Node) bool { return n.Name == stalled.Members[0] })]
+	member := &m.Nodes[slices.IndexFunc(m.Nodes, func(n clusterview.Node) bool { return n.Name == stalled.Members[0] })]
 	member.IsLive, member.DownSince = false, time.Now()
-	created, _ = planPlacement(metastore.NewView(m.ViewContents), 8, false, isStalled)
+	created, _ = planPlacement(clusterview.NewView(m.ViewContents), 8, false, isStalled)
 	require.Len(t, created, 1)
-	require.Equal(t, metastore.PartitionClaims, created[0].Kind)
+	require.Equal(t, clusterview.PartitionClaims, created[0].Kind)
 	require.Equal(t, stalled.ClaimShard, created[0].ClaimShard)
 	require.NotContains(t, created[0].Members, member.Name)
 }

@@ -11,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-type model struct{ metastore.ViewContents }
+type model struct{ clusterview.ViewContents }
 
 func (m *model) addNodes(role string, count int) {
 	for range count {
-		m.Nodes = append(m.Nodes, metastore.Node{Name: fmt.Sprint(role, len(m.Nodes)), Role: role, IsLive: true, Lease: 1})
+		m.Nodes = append(m.Nodes, clusterview.Node{Name: fmt.Sprint(role, len(m.Nodes)), Role: role, IsLive: true, Lease: 1})
 	}
 }
 
@@ -28,27 +28,27 @@ func isNeverStalled(uint32) bool { return false }
 // converge applies plans until none changes anything. Partitions activate and drain in one step.
 func (m *model) converge(t *testing.T, measured loads) {
 	for range 1000 {
-		view := metastore.NewView(m.ViewContents)
+		view := clusterview.NewView(m.ViewContents)
 		created, drained := planPlacement(view, 8, true, isNeverStalled)
 		assigned := planAssignment(view, measured)
 		if len(created)+len(drained)+len(assigned) == 0 {
 			return
 		}
 		for _, partition := range slices.Concat(assigned, drained) {
-			m.Partitions[slices.IndexFunc(m.Partitions, func(p metastore.Partition) bool { return p.ID == partition.ID })] = partition
+			m.Partitions[slices.IndexFunc(m.Partitions, func(p clusterview.Partition) bool { return p.ID == partition.ID })] = partition
 		}
-		m.Partitions = slices.DeleteFunc(m.Partitions, func(p metastore.Partition) bool { return p.State == metastore.PartitionDraining })
+		m.Partitions = slices.DeleteFunc(m.Partitions, func(p clusterview.Partition) bool { return p.State == clusterview.PartitionDraining })
 		for _, partition := range created {
 			m.NextPartitionID++
-			partition.ID, partition.State, partition.Epoch = m.NextPartitionID, metastore.PartitionActive, 1
+			partition.ID, partition.State, partition.Epoch = m.NextPartitionID, clusterview.PartitionActive, 1
 			m.Partitions = append(m.Partitions, partition)
 		}
 	}
 	t.Fatal("the plans do not converge")
 }
 
-func (m *model) countPartitions() (byKind map[metastore.PartitionKind]int, byNode map[string]int) {
-	byKind, byNode = map[metastore.PartitionKind]int{}, map[string]int{}
+func (m *model) countPartitions() (byKind map[clusterview.PartitionKind]int, byNode map[string]int) {
+	byKind, byNode = map[clusterview.PartitionKind]int{}, map[string]int{}
 	for _, partition := range m.Partitions {
 		byKind[partition.Kind]++
 		for _, name := range append(partition.Members[:], partition.Owner) {
@@ -63,7 +63,7 @@ func TestPartitionsFollowAddedAndDrainedNodes(t *testing.T) {
 	m.addNodes(queueRole, 3)
 	m.addNodes(writerclient.Role, 12)
 	m.converge(t, loads{})
-	expected := map[metastore.PartitionKind]int{metastore.PartitionClaims: 8, metastore.PartitionShared: 24, metastore.PartitionOverflow: 6}
+	expected := map[clusterview.PartitionKind]int{clusterview.PartitionClaims: 8, clusterview.PartitionShared: 24, clusterview.PartitionOverflow: 6}
 	byKind, _ := m.countPartitions()
 	require.Equal(t, expected, byKind)
 
@@ -112,14 +112,14 @@ func TestStalledPartitionsLeaveTheirWriterUnlessMostWritersStall(t *testing.T) {
 		m.converge(t, loads{})
 		var tracker loadTracker
 		for survey := range uint64(4) {
-			statuses, committed := map[uint32]queue.Status{}, map[uint32]metastore.Position{}
+			statuses, committed := map[uint32]queue.Status{}, map[uint32]clusterview.Position{}
 			for _, partition := range m.Partitions {
 				statuses[partition.ID] = queue.Status{End: queue.Position{Offset: survey + 1}}
 				if partition.Owner >= m.Nodes[stalledWriterCount].Name {
-					committed[partition.ID] = metastore.Position{Offset: survey}
+					committed[partition.ID] = clusterview.Position{Offset: survey}
 				}
 			}
-			tracker.update(metastore.NewView(m.ViewContents), statuses, committed, time.Time{}.Add(time.Hour+time.Duration(survey)*surveyInterval))
+			tracker.update(clusterview.NewView(m.ViewContents), statuses, committed, time.Time{}.Add(time.Hour+time.Duration(survey)*surveyInterval))
 		}
 		m.converge(t, tracker.getLoads())
 		_, byNode := m.countPartitions()
@@ -154,7 +154,7 @@ func TestClaimsOutliveEveryCopyInTheirWindow(t *testing.T) {
 			case action == 6 && random.IntN(4) == 0:
 				committed += random.Uint64N(dataEnd - committed + 1)
 			case action > 6:
-				if state.Pending != nil && state.Pending.isDue(map[uint32]metastore.Position{2: {Offset: committed}}) {
+				if state.Pending != nil && state.Pending.isDue(map[uint32]clusterview.Position{2: {Offset: committed}}) {
 					trimmed, state.Pending = state.Pending.ClaimEnds[1].Offset, nil
 				}
 				state.addTick(interval, window, endPositions{1: {Offset: claimEnd}}, endPositions{2: {Offset: dataEnd}})

@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/inflight"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 const gatewayTimeout = 5 * time.Second
 
 // readOldestRequestAge returns an upper bound on the age of the ingest requests that live gateways hold.
-func (c *controller) readOldestRequestAge(ctx context.Context, view *metastore.View) time.Duration {
+func (c *controller) readOldestRequestAge(ctx context.Context, view *clusterview.View) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, gatewayTimeout)
 	defer cancel()
-	gateways := slices.DeleteFunc(view.ListNodes(gatewayRole), func(n metastore.Node) bool { return !n.IsLive })
+	gateways := slices.DeleteFunc(view.ListNodes(gatewayRole), func(n clusterview.Node) bool { return !n.IsLive })
 	ages := make([]time.Duration, len(gateways))
 	var group sync.WaitGroup
 	for index, gateway := range gateways {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -32,11 +32,11 @@ func (d *stallDetector) isStalled(partition uint32) bool {
 }
 
 // probePartitions reads the status of each claims partition once. The survey logs the failures.
-func (d *stallDetector) probePartitions(ctx context.Context, client queue.Client, view *metastore.View) error {
+func (d *stallDetector) probePartitions(ctx context.Context, client queue.Client, view *clusterview.View) error {
 	failureCounts := map[uint32]int{}
 	partitions := slices.Concat(slices.Collect(maps.Values(listClaimLogs(view)))...)
-	err := forEachPartition(ctx, partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if partition.State == metastore.PartitionCreating {
+	err := forEachPartition(ctx, partitions, func(ctx context.Context, partition clusterview.Partition) error {
+		if partition.State == clusterview.PartitionCreating {
 			return nil
 		}
 		if _, err := client.Status(ctx, partition.ID); errors.Is(err, queue.ErrUnavailable) {

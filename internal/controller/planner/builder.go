@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -22,14 +22,14 @@ const (
 
 type merge struct {
 	inputs []candidate
-	tier   metastore.Tier
+	tier   packmeta.Tier
 }
 
 // isCopy reports whether encoding would gain nothing. Segments below the hour tier use a cheap encoding without token
 // filters, so a lone one is encoded once when it leaves those tiers, unless it is too small for a filter.
 func (m merge) isCopy() bool {
 	first := m.inputs[0]
-	return len(m.inputs) == 1 && (first.pack.Tier >= metastore.TierHour || m.tier < metastore.TierHour || first.RowCount < minIndexedRowCount)
+	return len(m.inputs) == 1 && (first.pack.Tier >= packmeta.TierHour || m.tier < packmeta.TierHour || first.RowCount < minIndexedRowCount)
 }
 
 func (m merge) computeCost() int64 {
@@ -54,7 +54,7 @@ func (b *builder) measureRun(candidates []candidate, size int64) int {
 }
 
 // addMerges merges all candidates, which belong to one stream, in runs of about runSize bytes.
-func (b *builder) addMerges(candidates []candidate, tier metastore.Tier, runSize int64) {
+func (b *builder) addMerges(candidates []candidate, tier packmeta.Tier, runSize int64) {
 	sortByEventTime(candidates)
 	for len(candidates) > 0 {
 		length := b.measureRun(candidates, runSize)
@@ -63,9 +63,9 @@ func (b *builder) addMerges(candidates []candidate, tier metastore.Tier, runSize
 	}
 }
 
-func (b *builder) addMerge(inputs []candidate, tier metastore.Tier) {
+func (b *builder) addMerge(inputs []candidate, tier packmeta.Tier) {
 	if sumSizes(inputs) >= b.policy.TargetFileSize/2 {
-		tier = metastore.TierFinal
+		tier = packmeta.TierFinal
 	}
 	switch {
 	case len(inputs) > 1 || !inputs[0].isFinished() && inputs[0].pack.Tier != tier:
@@ -81,7 +81,7 @@ func (b *builder) addMerge(inputs []candidate, tier metastore.Tier) {
 // two jobs. Where one job could not name all packs, the streams that start in the same pack stay together instead:
 // they have the same writers, and so share their later packs too.
 func (b *builder) flushJobs(parallelism int) {
-	packs := map[*metastore.Pack]struct{}{}
+	packs := map[*packmeta.Pack]struct{}{}
 	totalCost := int64(0)
 	for _, m := range b.merges {
 		totalCost += m.computeCost()
@@ -97,7 +97,7 @@ func (b *builder) flushJobs(parallelism int) {
 	var job *jobBuilder
 	for _, m := range b.merges {
 		if job == nil || !job.hasRoom(m, b.policy, costLimit) {
-			job = &jobBuilder{job: &compactorclient.Job{}, packIndexes: map[*metastore.Pack]int{}}
+			job = &jobBuilder{job: &compactorclient.Job{}, packIndexes: map[*packmeta.Pack]int{}}
 			b.plan.Jobs = append(b.plan.Jobs, job.job)
 		}
 		job.addMerge(m)
@@ -107,7 +107,7 @@ func (b *builder) flushJobs(parallelism int) {
 
 type jobBuilder struct {
 	job         *compactorclient.Job
-	packIndexes map[*metastore.Pack]int
+	packIndexes map[*packmeta.Pack]int
 	inputCount  int
 	cost        int64
 }

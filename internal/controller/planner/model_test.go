@@ -9,7 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor"
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -25,7 +25,7 @@ type model struct {
 	policy   Policy
 	revision int64
 	// entries holds the entries below the final tier, and final the others.
-	entries, final map[string]*metastore.Entry
+	entries, final map[string]*packmeta.Entry
 	nameCount      int
 
 	rowCount, encodedRowCount int64
@@ -35,29 +35,29 @@ type model struct {
 }
 
 func newModel(t testing.TB) *model {
-	return &model{t: t, policy: DefaultPolicy(), entries: map[string]*metastore.Entry{}, final: map[string]*metastore.Entry{}}
+	return &model{t: t, policy: DefaultPolicy(), entries: map[string]*packmeta.Entry{}, final: map[string]*packmeta.Entry{}}
 }
 
-func newStream(tenantIndex int, table tenant.Table) metastore.Stream {
+func newStream(tenantIndex int, table tenant.Table) packmeta.Stream {
 	// The multiplier scatters the large tenants over the order of names.
-	return metastore.Stream{Tenant: tenant.Ref{ID: fmt.Sprintf("tenant-%05d", tenantIndex*7919%10007), Incarnation: 1}, Table: table}
+	return packmeta.Stream{Tenant: tenant.Ref{ID: fmt.Sprintf("tenant-%05d", tenantIndex*7919%10007), Incarnation: 1}, Table: table}
 }
 
-func newOutput(stream metastore.Stream, rowCount int64) compactor.Output {
-	return compactor.Output{Segment: metastore.Segment{
+func newOutput(stream packmeta.Stream, rowCount int64) compactor.Output {
+	return compactor.Output{Segment: packmeta.Segment{
 		Tenant: stream.Tenant, Table: stream.Table, RowCount: rowCount, Size: bytesPerSegment + rowCount*bytesPerEvent,
 	}}
 }
 
-func (m *model) addPack(pack *metastore.Pack, lease int) {
+func (m *model) addPack(pack *packmeta.Pack, lease int) {
 	m.nameCount++
-	pack.Object = fmt.Sprintf("%s%016x-%016x", metastore.PackObjectPrefix, uint64(m.nameCount)*0x9e3779b97f4a7c15, lease)
-	entry := metastore.NewEntry(pack, m.revision)
+	pack.Object = fmt.Sprintf("%s%016x-%016x", packmeta.PackObjectPrefix, uint64(m.nameCount)*0x9e3779b97f4a7c15, lease)
+	entry := packmeta.NewEntry(pack, m.revision)
 	m.storeEntry(&entry)
 }
 
-func (m *model) storeEntry(entry *metastore.Entry) {
-	if entry.Tier == metastore.TierFinal {
+func (m *model) storeEntry(entry *packmeta.Entry) {
+	if entry.Tier == packmeta.TierFinal {
 		delete(m.entries, entry.Object)
 		m.final[entry.Object] = entry
 	} else {
@@ -67,7 +67,7 @@ func (m *model) storeEntry(entry *metastore.Entry) {
 
 // commit adds a writer's pack. segments is in stream order.
 func (m *model) commit(writer int, segments ...compactor.Output) {
-	pack := &metastore.Pack{Segments: make([]metastore.Segment, len(segments))}
+	pack := &packmeta.Pack{Segments: make([]packmeta.Segment, len(segments))}
 	for index, output := range segments {
 		output.Offset = pack.Size
 		pack.Segments[index] = output.Segment
@@ -78,8 +78,8 @@ func (m *model) commit(writer int, segments ...compactor.Output) {
 	m.addPack(pack, writer)
 }
 
-func iterateEntries(sets ...map[string]*metastore.Entry) iter.Seq[metastore.Entry] {
-	return func(yield func(metastore.Entry) bool) {
+func iterateEntries(sets ...map[string]*packmeta.Entry) iter.Seq[packmeta.Entry] {
+	return func(yield func(packmeta.Entry) bool) {
 		for _, set := range sets {
 			for _, entry := range set {
 				if !yield(*entry) {
@@ -121,7 +121,7 @@ func (m *model) executeJob(job *compactorclient.Job) {
 	}
 	getCount, readSize := compactor.CountReads(job)
 	m.jobCount, m.getCount, m.readSize, m.inputSize = m.jobCount+1, m.getCount+getCount, m.readSize+readSize, m.inputSize+job.InputSize()
-	inputs := make([]*metastore.Entry, len(job.Packs))
+	inputs := make([]*packmeta.Entry, len(job.Packs))
 	for index, pack := range job.Packs {
 		if inputs[index] = m.entries[pack.Name]; inputs[index] == nil {
 			inputs[index] = m.final[pack.Name]
@@ -160,8 +160,8 @@ func (m *model) executeJob(job *compactorclient.Job) {
 }
 
 // countFiles returns the live files per stream, and their rows.
-func countFiles(sets ...map[string]*metastore.Entry) (counts map[metastore.Stream]int, fileCount int, rowCount int64) {
-	counts = map[metastore.Stream]int{}
+func countFiles(sets ...map[string]*packmeta.Entry) (counts map[packmeta.Stream]int, fileCount int, rowCount int64) {
+	counts = map[packmeta.Stream]int{}
 	for entry := range iterateEntries(sets...) {
 		for _, segment := range entry.LiveSegments {
 			counts[segment.Stream()]++
@@ -172,6 +172,6 @@ func countFiles(sets ...map[string]*metastore.Entry) (counts map[metastore.Strea
 	return counts, fileCount, rowCount
 }
 
-func computeMedian(counts map[metastore.Stream]int) int {
+func computeMedian(counts map[packmeta.Stream]int) int {
 	return slices.Sorted(maps.Values(counts))[len(counts)/2]
 }

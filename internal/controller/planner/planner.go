@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // MaxRewriteCount is the number of times that a row may be re-encoded in its life.
@@ -83,7 +83,7 @@ func (s Schedule) GetHourWindow() Window {
 // GetPacingPeriods returns, for each tier, the time over which the jobs of its plan start. Started at once, they saturate
 // the compactors and the object store, and invalidate every tenant's cached results in the same seconds. The minute tier's
 // period ends before the hour tier is due.
-func (s Schedule) GetPacingPeriods() [metastore.TierFinal]time.Duration {
+func (s Schedule) GetPacingPeriods() [packmeta.TierFinal]time.Duration {
 	return [...]time.Duration{s.WriterWindow * 9 / 10, s.MinuteTierWindow / 2, s.HourTierWindow / 2}
 }
 
@@ -93,7 +93,7 @@ func (w Window) FindLastEnd(now time.Time) time.Time {
 }
 
 // Boundaries holds, for each tier below the final one, the newest revision that is due to leave it.
-type Boundaries [metastore.TierFinal]int64
+type Boundaries [packmeta.TierFinal]int64
 
 // Plan is the work that is due. No segment occurs in it twice.
 type Plan struct {
@@ -105,13 +105,13 @@ type Plan struct {
 // Promotion moves a pack to a higher tier.
 type Promotion struct {
 	Object string
-	Tier   metastore.Tier
+	Tier   packmeta.Tier
 }
 
 // candidate is a live segment.
 type candidate struct {
-	*metastore.Segment
-	pack *metastore.Pack
+	*packmeta.Segment
+	pack *packmeta.Pack
 	item int
 }
 
@@ -120,11 +120,11 @@ func (c candidate) getPlannedSize() int64 { return max(c.Size, minRowSize*c.RowC
 
 // isFinished reports whether the segment has an object of its own and is clustered, which a merge into the minute tier does not do.
 func (c candidate) isFinished() bool {
-	return c.pack.Tier >= metastore.TierHour && c.pack.ItemCount() == 1 && c.Size >= compactorclient.StandaloneSize
+	return c.pack.Tier >= packmeta.TierHour && c.pack.ItemCount() == 1 && c.Size >= compactorclient.StandaloneSize
 }
 
 // streamSet groups candidates by stream.
-type streamSet map[metastore.Stream]*[]candidate
+type streamSet map[packmeta.Stream]*[]candidate
 
 func (s streamSet) add(c candidate) {
 	list := s[c.Stream()]
@@ -135,7 +135,7 @@ func (s streamSet) add(c candidate) {
 	*list = append(*list, c)
 }
 
-func (s streamSet) addEntry(entry metastore.Entry) {
+func (s streamSet) addEntry(entry packmeta.Entry) {
 	for item, segment := range entry.LiveSegments {
 		s.add(candidate{segment, entry.Pack, item})
 	}
@@ -144,7 +144,7 @@ func (s streamSet) addEntry(entry metastore.Entry) {
 // listSorted returns the candidates of each stream, in stream order.
 func (s streamSet) listSorted() [][]candidate {
 	lists := make([][]candidate, 0, len(s))
-	for _, stream := range slices.SortedFunc(maps.Keys(s), metastore.Stream.Compare) {
+	for _, stream := range slices.SortedFunc(maps.Keys(s), packmeta.Stream.Compare) {
 		lists = append(lists, *s[stream])
 	}
 	return lists
@@ -182,21 +182,21 @@ func partition(candidates []candidate, isMatch func(candidate) bool) (matching, 
 // PlanDue plans the regular compaction of entries, which are those below the final tier. The caller marks the
 // segments that must not be planned, such as the inputs of running jobs, as removed. It returns, for each tier, the
 // work that its boundary has made due. Merges that are due by size are in the writers' plan.
-func (p Policy) PlanDue(entries iter.Seq[metastore.Entry], boundaries Boundaries) (plans [metastore.TierFinal]Plan) {
+func (p Policy) PlanDue(entries iter.Seq[packmeta.Entry], boundaries Boundaries) (plans [packmeta.TierFinal]Plan) {
 	builders := tierBuilders{{policy: p}, {policy: p}, {policy: p}}
-	b := &builders[metastore.TierWriter]
-	var writerEntries []metastore.Entry
+	b := &builders[packmeta.TierWriter]
+	var writerEntries []packmeta.Entry
 	streams := streamSet{}
 	for entry := range entries {
-		if entry.Tier != metastore.TierWriter {
+		if entry.Tier != packmeta.TierWriter {
 			streams.addEntry(entry)
-		} else if entry.Revision <= boundaries[metastore.TierWriter] {
+		} else if entry.Revision <= boundaries[packmeta.TierWriter] {
 			writerEntries = append(writerEntries, entry)
 		}
 	}
 	for _, group := range p.groupWriterPacks(writerEntries) {
 		for _, candidates := range group.listSorted() {
-			b.addMerges(candidates, metastore.TierMinute, p.TargetFileSize)
+			b.addMerges(candidates, packmeta.TierMinute, p.TargetFileSize)
 		}
 		b.flushJobs(1)
 	}
@@ -211,38 +211,38 @@ func (p Policy) PlanDue(entries iter.Seq[metastore.Entry], boundaries Boundaries
 }
 
 // minJobCounts is the number of jobs into which each tier's plan is cut, if it is large enough. Only whole jobs can be paced.
-var minJobCounts = [metastore.TierFinal]int{1, 8, 32}
+var minJobCounts = [packmeta.TierFinal]int{1, 8, 32}
 
 // tierBuilders has a builder for each tier's plan.
-type tierBuilders [metastore.TierFinal]builder
+type tierBuilders [packmeta.TierFinal]builder
 
 // addDueMerges plans one stream's segments of the minute and hour tiers.
 func (builders *tierBuilders) addDueMerges(candidates []candidate, boundaries Boundaries) {
-	b := &builders[metastore.TierWriter]
+	b := &builders[packmeta.TierWriter]
 	target := b.policy.TargetFileSize
 	if size := sumSizes(candidates); size >= target {
 		sortByEventTime(candidates)
 		for size >= target {
 			length := b.measureRun(candidates, target)
-			b.addMerge(candidates[:length], metastore.TierFinal)
+			b.addMerge(candidates[:length], packmeta.TierFinal)
 			size -= sumSizes(candidates[:length])
 			candidates = candidates[length:]
 		}
 	}
-	due, rest := partition(candidates, func(c candidate) bool { return c.NewestRevision <= boundaries[metastore.TierHour] })
-	builders[metastore.TierHour].addMerges(due, metastore.TierFinal, target)
+	due, rest := partition(candidates, func(c candidate) bool { return c.NewestRevision <= boundaries[packmeta.TierHour] })
+	builders[packmeta.TierHour].addMerges(due, packmeta.TierFinal, target)
 	due, _ = partition(rest, func(c candidate) bool {
-		return c.pack.Tier == metastore.TierMinute && c.NewestRevision <= boundaries[metastore.TierMinute]
+		return c.pack.Tier == packmeta.TierMinute && c.NewestRevision <= boundaries[packmeta.TierMinute]
 	})
-	builders[metastore.TierMinute].addMerges(due, metastore.TierHour, target)
+	builders[packmeta.TierMinute].addMerges(due, packmeta.TierHour, target)
 }
 
 // groupWriterPacks splits a round of writer packs into groups that hold the same tenants: packs that one tenant
 // dominates by that tenant, and the others by uploader. A job then reads a few large ranges, not one small range from
 // every writer. In a small cluster the whole round is one group.
-func (p Policy) groupWriterPacks(entries []metastore.Entry) []streamSet {
+func (p Policy) groupWriterPacks(entries []packmeta.Entry) []streamSet {
 	type keyedEntry struct {
-		metastore.Entry
+		packmeta.Entry
 		tenantID string
 		lease    int64
 	}
@@ -250,7 +250,7 @@ func (p Policy) groupWriterPacks(entries []metastore.Entry) []streamSet {
 	for index, entry := range entries {
 		keyed[index] = keyedEntry{Entry: entry, tenantID: findDominantTenant(entry)}
 		if keyed[index].tenantID == "" {
-			keyed[index].lease, _ = metastore.ParseObjectLease(entry.Object) // A committed pack has a valid name.
+			keyed[index].lease, _ = packmeta.ParseObjectLease(entry.Object) // A committed pack has a valid name.
 		}
 	}
 	slices.SortFunc(keyed, func(a, b keyedEntry) int {
@@ -271,7 +271,7 @@ func (p Policy) groupWriterPacks(entries []metastore.Entry) []streamSet {
 }
 
 // findDominantTenant returns the ID of the tenant that has more than half of the pack's bytes, or "".
-func findDominantTenant(entry metastore.Entry) string {
+func findDominantTenant(entry packmeta.Entry) string {
 	tenantID, size := "", int64(0)
 	for _, segment := range entry.LiveSegments {
 		if segment.Tenant.ID != tenantID {
@@ -297,10 +297,10 @@ type ForceRequest struct {
 
 // PlanForced plans the merge of every stream with rows of request.Snapshot below the final tier straight into that
 // tier. entries covers all tiers. An empty plan means that the request is complete.
-func (p Policy) PlanForced(entries iter.Seq[metastore.Entry], request ForceRequest) Plan {
+func (p Policy) PlanForced(entries iter.Seq[packmeta.Entry], request ForceRequest) Plan {
 	streams := streamSet{}
 	for entry := range entries {
-		if entry.Tier != metastore.TierFinal {
+		if entry.Tier != packmeta.TierFinal {
 			streams.addEntry(entry)
 		} else if entry.Revision > request.RecentRevision {
 			for item, segment := range entry.LiveSegments {
@@ -314,16 +314,16 @@ func (p Policy) PlanForced(entries iter.Seq[metastore.Entry], request ForceReque
 	b.policy.JobSize = min(p.JobSize, p.ForcedFileSize)
 	for _, candidates := range streams.listSorted() {
 		isRequired := func(c candidate) bool {
-			return c.pack.Tier != metastore.TierFinal && c.OldestRevision <= request.Snapshot
+			return c.pack.Tier != packmeta.TierFinal && c.OldestRevision <= request.Snapshot
 		}
 		finished, rest := partition(candidates, candidate.isFinished)
 		for index, c := range finished {
 			if isRequired(c) {
-				b.addMerge(finished[index:index+1], metastore.TierFinal)
+				b.addMerge(finished[index:index+1], packmeta.TierFinal)
 			}
 		}
 		if slices.ContainsFunc(rest, isRequired) {
-			b.addMerges(rest, metastore.TierFinal, p.ForcedFileSize)
+			b.addMerges(rest, packmeta.TierFinal, p.ForcedFileSize)
 		}
 	}
 	b.flushJobs(request.Parallelism)
@@ -331,7 +331,7 @@ func (p Policy) PlanForced(entries iter.Seq[metastore.Entry], request ForceReque
 }
 
 // PlanRepack plans byte copies of the live segments of entries, which frees the space of their removed segments.
-func (p Policy) PlanRepack(entries []metastore.Entry) Plan {
+func (p Policy) PlanRepack(entries []packmeta.Entry) Plan {
 	b := builder{policy: p}
 	for _, entry := range entries {
 		for item, segment := range entry.LiveSegments {

@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/zorvane/zorvane/internal/compactor"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -115,7 +115,7 @@ func TestAnyScheduleKeepsEveryRow(t *testing.T) {
 				require.Empty(r, m.entries)
 			},
 			"repack": func(*rapid.T) {
-				m.execute(m.policy.PlanRepack(slices.DeleteFunc(slices.Collect(iterateEntries(m.final)), func(entry metastore.Entry) bool {
+				m.execute(m.policy.PlanRepack(slices.DeleteFunc(slices.Collect(iterateEntries(m.final)), func(entry packmeta.Entry) bool {
 					return entry.Removed == nil
 				})))
 			},

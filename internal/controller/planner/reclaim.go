@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // PlanReclaim plans one job that merges every live segment of at most packCount of entries into the hour tier, which is
 // compressed. Unlike a regular job, it lets its packs be deleted without waiting for other jobs. The packs with the fewest live
 // bytes go first, since their outputs are the likeliest to fit. It returns nil if there is no live segment.
 // REQUIRES: entries are below the hour tier, and packCount is positive.
-func (p Policy) PlanReclaim(entries []metastore.Entry, packCount int) *compactorclient.Job {
+func (p Policy) PlanReclaim(entries []packmeta.Entry, packCount int) *compactorclient.Job {
 	var packs [][]candidate
 	for _, entry := range entries {
 		var candidates []candidate
@@ -27,7 +27,7 @@ func (p Policy) PlanReclaim(entries []metastore.Entry, packCount int) *compactor
 	if len(packs) == 0 {
 		return nil
 	}
-	sizes := make(map[*metastore.Pack]int64, len(packs))
+	sizes := make(map[*packmeta.Pack]int64, len(packs))
 	for _, candidates := range packs {
 		sizes[candidates[0].pack] = sumSizes(candidates)
 	}
@@ -43,9 +43,9 @@ func (p Policy) PlanReclaim(entries []metastore.Entry, packCount int) *compactor
 	}
 	b := builder{policy: p}
 	for _, candidates := range streams.listSorted() {
-		b.addMerges(candidates, metastore.TierHour, math.MaxInt64)
+		b.addMerges(candidates, packmeta.TierHour, math.MaxInt64)
 	}
-	job := &jobBuilder{job: &compactorclient.Job{IsReclaim: true}, packIndexes: map[*metastore.Pack]int{}}
+	job := &jobBuilder{job: &compactorclient.Job{IsReclaim: true}, packIndexes: map[*packmeta.Pack]int{}}
 	for _, m := range b.merges {
 		job.addMerge(m)
 	}

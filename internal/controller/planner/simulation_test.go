@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/compactor"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -27,7 +27,7 @@ type simulation struct {
 const eventsPerRequest = 250
 
 type streamShare struct {
-	stream        metastore.Stream
+	stream        packmeta.Stream
 	rowsPerCommit float64
 	pendingRows   float64
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // fixedWinners looks up claims in a constant log.
@@ -41,7 +41,7 @@ func TestUnreadablePointerIsDroppedOnlyForAStoredWinner(t *testing.T) {
 	c.StartCatalog()
 	listRemainingOffsets := func(winners fixedWinners) (offsets []uint64) {
 		c.WaitUntil("the controller has checked the pointers", func() bool { return c.Controller.DropDuplicatePointers(t.Context(), winners) == nil })
-		for entry := range c.Controller.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for entry := range c.Controller.Entries.Entries(packmeta.TierWriter, packmeta.TierWriter) {
 			for _, record := range entry.LiveQuarantined {
 				offsets = append(offsets, record.QueueOffset)
 			}

@@ -10,7 +10,9 @@ import (
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -18,14 +20,14 @@ import (
 
 // Store is the metastore.
 type Store interface {
-	ListPositions(ctx context.Context) (map[uint32]metastore.Position, int64, error)
+	ListPositions(ctx context.Context) (map[uint32]clusterview.Position, int64, error)
 	NewUploadLeases(ctx context.Context) *metastore.UploadLeases
 }
 
 // Entries is the catalog's index.
 type Entries interface {
 	swap.Entries
-	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 // Compactors encodes records. [compactorclient.Client] implements it.
@@ -37,7 +39,7 @@ type Compactors interface {
 type Dependencies struct {
 	Metastore  Store
 	Entries    Entries
-	Views      metastore.ViewSource
+	Views      clusterview.ViewSource
 	Objects    *objstore.Store
 	Compactors Compactors
 	// RPC calls the writers.

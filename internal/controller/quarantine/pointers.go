@@ -14,7 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // readPointer returns nil if a quarantined record is not a pointer. It fails for one that it cannot decode, which may name any object.
-func (m *Manager) readPointer(ctx context.Context, entry metastore.Entry, record *metastore.QuarantinedRecord) (*payload.Pointer, error) {
+func (m *Manager) readPointer(ctx context.Context, entry packmeta.Entry, record *packmeta.QuarantinedRecord) (*payload.Pointer, error) {
 	replay := compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
 	encoded, err := replay.ReadRecord(ctx, m.Objects)
 	pointer := payload.DecodePointer(encoded)
@@ -39,7 +40,7 @@ func (m *Manager) ListPayloads(ctx context.Context) (map[string]bool, error) {
 	names := map[string]bool{}
 	var group errgroup.Group
 	group.SetLimit(replayConcurrency)
-	for entry := range m.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+	for entry := range m.Entries.Entries(packmeta.TierWriter, packmeta.TierWriter) {
 		for _, record := range entry.LiveQuarantined {
 			if record.IsWithheld() { // A writer has read its header, so it is no pointer.
 				continue
@@ -60,7 +61,7 @@ func (m *Manager) ListPayloads(ctx context.Context) (map[string]bool, error) {
 
 // claimRecord calls [payload.ClaimRecord] on any writer.
 func (m *Manager) claimRecord(ctx context.Context, queued *payload.QueuedPointer) ([]byte, error) {
-	writers := slices.DeleteFunc(m.Views.GetView().ListNodes(writerclient.Role), func(n metastore.Node) bool { return !n.IsAvailable() })
+	writers := slices.DeleteFunc(m.Views.GetView().ListNodes(writerclient.Role), func(n clusterview.Node) bool { return !n.IsAvailable() })
 	if len(writers) == 0 {
 		return nil, errors.New("no writer is available")
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -23,7 +23,7 @@ func requireQuarantinedRecord(t *testing.T, c *storagetest.Cluster, expected []b
 	replica := catalog.NewReplica(c.Metastore, slog.New(slog.DiscardHandler))
 	go replica.Run(t.Context())
 	require.NoError(t, replica.Sync(t.Context()))
-	entries := slices.Collect(replica.Entries(metastore.TierWriter, metastore.TierWriter))
+	entries := slices.Collect(replica.Entries(packmeta.TierWriter, packmeta.TierWriter))
 	require.Len(t, entries, 1)
 	entry := entries[0]
 	require.Len(t, entry.Quarantined, 1)

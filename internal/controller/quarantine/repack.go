@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -23,7 +23,7 @@ func (m *Manager) SweepPacks(ctx context.Context) error {
 	}
 	defer m.repackMutex.Unlock()
 	var errs []error
-	for entry := range m.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+	for entry := range m.Entries.Entries(packmeta.TierWriter, packmeta.TierWriter) {
 		for _, items := range groupPinningRecords(entry) {
 			if err := m.repackQuarantined(ctx, entry, items); err != nil {
 				errs = append(errs, fmt.Errorf("move the quarantined records of %s: %w", entry.Object, err))
@@ -35,7 +35,7 @@ func (m *Manager) SweepPacks(ctx context.Context) error {
 
 // groupPinningRecords returns the items of the live quarantined records by tenant, if entry has no live segment and its pack is
 // not yet that of one tenant's records.
-func groupPinningRecords(entry metastore.Entry) map[tenant.Ref][]int {
+func groupPinningRecords(entry packmeta.Entry) map[tenant.Ref][]int {
 	if len(entry.Quarantined) == 0 {
 		return nil
 	}
@@ -60,7 +60,7 @@ func groupPinningRecords(entry metastore.Entry) map[tenant.Ref][]int {
 
 // readQuarantined returns the concatenation of the quarantined records that are items of entry, and their descriptions with offsets
 // into it. One request reads them all, since a pack can have thousands. Only a record that fails its checksum is read again.
-func (m *Manager) readQuarantined(ctx context.Context, entry metastore.Entry, items []int) (records []metastore.QuarantinedRecord, data []byte, err error) {
+func (m *Manager) readQuarantined(ctx context.Context, entry packmeta.Entry, items []int) (records []packmeta.QuarantinedRecord, data []byte, err error) {
 	source, start, end := objstore.Object{Name: entry.Object, Locations: entry.Locations}, entry.Size, int64(0)
 	for _, item := range items {
 		record := entry.Quarantined[item-len(entry.Segments)]
@@ -83,7 +83,7 @@ func (m *Manager) readQuarantined(ctx context.Context, entry metastore.Entry, it
 }
 
 // repackQuarantined moves the quarantined records that are items of entry to a new pack.
-func (m *Manager) repackQuarantined(ctx context.Context, entry metastore.Entry, items []int) error {
+func (m *Manager) repackQuarantined(ctx context.Context, entry packmeta.Entry, items []int) error {
 	records, data, err := m.readQuarantined(ctx, entry, items)
 	if err != nil {
 		return err
@@ -94,12 +94,12 @@ func (m *Manager) repackQuarantined(ctx context.Context, entry metastore.Entry, 
 	if err != nil {
 		return err
 	}
-	pack := &metastore.Pack{Object: lease.NewObjectName(), Tier: metastore.TierWriter, Size: int64(len(data)), Quarantined: records}
+	pack := &packmeta.Pack{Object: lease.NewObjectName(), Tier: packmeta.TierWriter, Size: int64(len(data)), Quarantined: records}
 	if pack.Locations, err = m.Objects.Put(ctx, pack.Object, data); err != nil {
 		return err
 	}
 	return m.Swapper.Commit(ctx, func(builder *swap.Builder) error {
-		var removed metastore.ItemSet
+		var removed packmeta.ItemSet
 		for index, item := range items {
 			if !builder.RemoveItem(entry.Object, item) { // It was replayed or has expired meanwhile.
 				removed.Add(index)

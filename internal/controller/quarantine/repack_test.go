@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestQuarantinedRecordDoesNotKeepExpiredBytesOfAnotherTenant(t *testing.T) {
-	for name, reason := range map[string]string{"undecodable": "", "withheld": metastore.FormatWithheldReason("0123456789abcdef")} {
+	for name, reason := range map[string]string{"undecodable": "", "withheld": packmeta.FormatWithheldReason("0123456789abcdef")} {
 		t.Run(name, func(t *testing.T) {
 			c, first, _ := storagetest.StartWithTwoTenants(t)
 			expiring, record := c.CreateTenant("expiring", time.Second), []byte("record")

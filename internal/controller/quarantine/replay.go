@@ -14,7 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -27,9 +28,9 @@ const replayConcurrency = 8
 
 // quarantinedItem is a quarantined record and its index in an entry.
 type quarantinedItem struct {
-	entry  metastore.Entry
+	entry  packmeta.Entry
 	item   int
-	record *metastore.QuarantinedRecord
+	record *packmeta.QuarantinedRecord
 }
 
 func (q quarantinedItem) getLocation() dedupclient.Location {
@@ -45,7 +46,7 @@ func (q quarantinedItem) getPointerRequestID() [16]byte {
 }
 
 func (m *Manager) listQuarantined() (items []quarantinedItem) {
-	for entry := range m.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+	for entry := range m.Entries.Entries(packmeta.TierWriter, packmeta.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
 			items = append(items, quarantinedItem{entry, item, record})
 		}
@@ -148,7 +149,7 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 
 // replaceQuarantined removes a quarantined record and its unreadable copies, and adds pack unless that is nil. It returns only once the swap
 // is applied or never will be, because a delayed one would break the exclusion of the next replay.
-func (m *Manager) replaceQuarantined(q quarantinedItem, pack *metastore.Pack, copies []quarantinedItem) error {
+func (m *Manager) replaceQuarantined(q quarantinedItem, pack *packmeta.Pack, copies []quarantinedItem) error {
 	for backoff := (retry.Backoff{}); ; {
 		err := m.Swapper.Commit(m.lifetime, func(builder *swap.Builder) error {
 			if !builder.RemoveItem(q.entry.Object, q.item) || pack == nil {
@@ -160,7 +161,7 @@ func (m *Manager) replaceQuarantined(q quarantinedItem, pack *metastore.Pack, co
 			}
 			return nil
 		})
-		if !errors.Is(err, metastore.ErrUnavailable) || !backoff.Wait(m.lifetime) {
+		if !errors.Is(err, metaapi.ErrUnavailable) || !backoff.Wait(m.lifetime) {
 			return err
 		}
 	}

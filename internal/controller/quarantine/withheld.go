@@ -9,12 +9,12 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // listWithheldRecords returns the records that were acknowledged after the revocation of their API keys.
-func (m *Manager) listWithheldRecords() map[metastore.KeyRef][]quarantinedItem {
-	recordsByKey := map[metastore.KeyRef][]quarantinedItem{}
+func (m *Manager) listWithheldRecords() map[tenant.KeyRef][]quarantinedItem {
+	recordsByKey := map[tenant.KeyRef][]quarantinedItem{}
 	for _, q := range m.listQuarantined() {
 		if q.record.IsWithheld() {
 			recordsByKey[q.record.GetRevokedKey()] = append(recordsByKey[q.record.GetRevokedKey()], q)
@@ -26,7 +26,7 @@ func (m *Manager) listWithheldRecords() map[metastore.KeyRef][]quarantinedItem {
 func (m *Manager) reportWithheldRecords() {
 	recordsByKey := m.listWithheldRecords()
 	var problems []api.Problem
-	for _, key := range slices.SortedFunc(maps.Keys(recordsByKey), func(a, b metastore.KeyRef) int {
+	for _, key := range slices.SortedFunc(maps.Keys(recordsByKey), func(a, b tenant.KeyRef) int {
 		return cmp.Or(cmp.Compare(a.TenantID, b.TenantID), cmp.Compare(a.KeyID, b.KeyID))
 	}) {
 		problems = append(problems, api.NewProblem("requests_withheld", api.SeverityWarning,

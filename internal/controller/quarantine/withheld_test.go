@@ -11,10 +11,11 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestWithheldRecordsAreReportedUntilAnOperatorDecides(t *testing.T) {
@@ -22,10 +23,10 @@ func TestWithheldRecordsAreReportedUntilAnOperatorDecides(t *testing.T) {
 	newWithheldFile := func(keyID string, id int64) storagetest.File {
 		events := batch.FromEvents([]batch.Event{{Time: 1, Fields: map[string]any{"id": id, "tenant": "first"}}})
 		record := batch.AppendRecord(nil, batch.Header{Tenant: first.Tenant, Table: first.Table}, events)
-		return storagetest.File{Stream: first, Data: record, IsQuarantined: true, Reason: metastore.FormatWithheldReason(keyID)}
+		return storagetest.File{Stream: first, Data: record, IsQuarantined: true, Reason: packmeta.FormatWithheldReason(keyID)}
 	}
 	resolveRecords := func(keyID string, isReleased bool) int {
-		count, err := c.Catalog.ResolveWithheld(t.Context(), catalogclient.WithheldDecision{Key: metastore.KeyRef{TenantID: "first", KeyID: keyID}, IsReleased: isReleased})
+		count, err := c.Catalog.ResolveWithheld(t.Context(), catalogclient.WithheldDecision{Key: tenant.KeyRef{TenantID: "first", KeyID: keyID}, IsReleased: isReleased})
 		require.NoError(t, err)
 		return count
 	}
@@ -41,8 +42,8 @@ func TestWithheldRecordsAreReportedUntilAnOperatorDecides(t *testing.T) {
 	c.WaitForProblems()
 }
 
-func newWithheldFiles(stream metastore.Stream, count int) []storagetest.File {
-	return slices.Repeat([]storagetest.File{{Stream: stream, Data: []byte("record"), IsQuarantined: true, Reason: metastore.FormatWithheldReason("key")}}, count)
+func newWithheldFiles(stream packmeta.Stream, count int) []storagetest.File {
+	return slices.Repeat([]storagetest.File{{Stream: stream, Data: []byte("record"), IsQuarantined: true, Reason: packmeta.FormatWithheldReason("key")}}, count)
 }
 
 func TestDiscardTakesOneSwapForAllRecordsOfAPack(t *testing.T) {
@@ -54,7 +55,7 @@ func TestDiscardTakesOneSwapForAllRecordsOfAPack(t *testing.T) {
 	before, err := c.Metastore.ReadRevision(t.Context())
 	require.NoError(t, err)
 
-	count, err := c.Catalog.ResolveWithheld(t.Context(), catalogclient.WithheldDecision{Key: metastore.KeyRef{TenantID: "first", KeyID: "key"}})
+	count, err := c.Catalog.ResolveWithheld(t.Context(), catalogclient.WithheldDecision{Key: tenant.KeyRef{TenantID: "first", KeyID: "key"}})
 	require.NoError(t, err)
 	require.Equal(t, recordCount, count)
 	after, err := c.Metastore.ReadRevision(t.Context())

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -37,16 +37,16 @@ func (e *Enforcer) ReportLateExpiry(context.Context) error {
 // countLateRows returns the number of live rows that have expired at credited and not at actual, and the commit of their oldest file.
 func (e *Enforcer) countLateRows(actual, credited clustertime.Reading) (rowCount, revision int64) {
 	view := e.Views.GetView()
-	isExpired := func(reading clustertime.Reading) func(*metastore.Segment) bool {
+	isExpired := func(reading clustertime.Reading) func(*packmeta.Segment) bool {
 		policy := &expiryPolicy{view: view, time: reading, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
-		return func(segment *metastore.Segment) bool {
+		return func(segment *packmeta.Segment) bool {
 			owner := policy.findTenant(segment.Tenant)
 			return owner != nil && policy.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision))
 		}
 	}
 	hasExpired, wouldExpire := isExpired(actual), isExpired(credited)
 	revision = math.MaxInt64
-	for entry := range e.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
+	for entry := range e.Entries.Entries(packmeta.TierWriter, packmeta.TierFinal) {
 		for _, segment := range entry.LiveSegments {
 			if wouldExpire(segment) && !hasExpired(segment) {
 				rowCount, revision = rowCount+segment.RowCount, min(revision, segment.NewestRevision)

@@ -1,5 +1,5 @@
 // Package retention removes expired segments and those of deleted tenants from the entries. The segments that a lowered
-// retention expires are first soft-deleted ([metastore.Entry.Held]), so that raising it restores them. The package changes only
+// retention expires are first soft-deleted ([packmeta.Entry.Held]), so that raising it restores them. The package changes only
 // metadata: compaction rewrites the packs, and maintenance deletes the objects.
 package retention
 
@@ -13,19 +13,20 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Entries is the catalog's index.
 type Entries interface {
-	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 // Views provides the tenants. [metastore.Watcher] implements it.
 type Views interface {
-	metastore.ViewSource
-	Refresh(ctx context.Context) (*metastore.View, error)
+	clusterview.ViewSource
+	Refresh(ctx context.Context) (*clusterview.View, error)
 }
 
 // Enforcer applies the tenants' retention during one term. It keeps no state between sweeps.

@@ -10,7 +10,8 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -27,7 +28,7 @@ const (
 // Invariant: for gracePeriod after a retention was lowered, no segment is destroyed that the replaced retention would
 // keep. Such a segment is soft-deleted: removed from queries, and restored if the retention is raised again.
 type expiryPolicy struct {
-	view        *metastore.View
+	view        *clusterview.View
 	time        clustertime.Reading
 	gracePeriod time.Duration
 	// tenants and revisions cache the lookups. A tenant that is not in the view maps to nil, and an age to the newest
@@ -71,11 +72,11 @@ func (p *expiryPolicy) isDeleted(ref tenant.Ref) bool {
 	return p.findTenant(ref) == nil && !ref.IsZero() && p.view.IsTenantDeleted(ref)
 }
 
-func (p *expiryPolicy) chooseState(entry metastore.Entry, item int) segmentState {
+func (p *expiryPolicy) chooseState(entry packmeta.Entry, item int) segmentState {
 	return p.chooseSegmentState(entry, &entry.Segments[item])
 }
 
-func (p *expiryPolicy) chooseSegmentState(entry metastore.Entry, segment *metastore.Segment) segmentState {
+func (p *expiryPolicy) chooseSegmentState(entry packmeta.Entry, segment *packmeta.Segment) segmentState {
 	owner := p.findTenant(segment.Tenant)
 	switch {
 	case owner == nil && p.isDeleted(segment.Tenant):
@@ -90,7 +91,7 @@ func (p *expiryPolicy) chooseSegmentState(entry metastore.Entry, segment *metast
 	switch replaced := owner.ReplacedRetention; {
 	case replaced.Retention == 0, p.isOlderThan(segment.NewestRevision, replaced.Retention), p.isOlderThan(replaced.UntilSnapshot, tenant.Duration(p.gracePeriod)):
 		return stateDestroyed
-	case entry.Tier == metastore.TierWriter && entry.Revision > replaced.UntilSnapshot:
+	case entry.Tier == packmeta.TierWriter && entry.Revision > replaced.UntilSnapshot:
 		// Compaction moves it first. Otherwise every new pack of a writer that has the tenant would be kept.
 		return stateLive
 	}
@@ -103,7 +104,7 @@ type entryExpiry struct {
 }
 
 // planEntry compares the items of entry with the policy. A quarantined record is destroyed when a segment of the same commit would be.
-func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
+func (p *expiryPolicy) planEntry(entry packmeta.Entry) (plan entryExpiry) {
 	for item := range entry.StoredSegments {
 		switch state, isSoftDeleted := p.chooseState(entry, item), entry.Held.Contains(item); {
 		case state == stateDestroyed:
@@ -128,9 +129,9 @@ func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
 
 // isRecordDestroyed decides on the quarantined records of owner in entry. A zero owner, from an unreadable header, may be any tenant.
 // Without a tenant there is no retention by which to tell that entry precedes the view.
-func (p *expiryPolicy) isRecordDestroyed(entry metastore.Entry, owner tenant.Ref) bool {
+func (p *expiryPolicy) isRecordDestroyed(entry packmeta.Entry, owner tenant.Ref) bool {
 	if !owner.IsZero() {
-		return p.chooseSegmentState(entry, &metastore.Segment{Tenant: owner, OldestRevision: entry.Revision, NewestRevision: entry.Revision}) == stateDestroyed
+		return p.chooseSegmentState(entry, &packmeta.Segment{Tenant: owner, OldestRevision: entry.Revision, NewestRevision: entry.Revision}) == stateDestroyed
 	}
 	for candidate := range p.view.Tenants() {
 		if !p.isRecordDestroyed(entry, candidate.Ref()) {
@@ -142,8 +143,8 @@ func (p *expiryPolicy) isRecordDestroyed(entry metastore.Entry, owner tenant.Ref
 
 // shouldRepack reports whether a pack has overdue bytes, or is final and mostly removed segments. The writers' packs are
 // replaced within minutes anyway, and a pack with a soft-deleted segment cannot be freed.
-func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
-	if entry.Tier == metastore.TierWriter || entry.Removed == nil || entry.Held != nil {
+func (p *expiryPolicy) shouldRepack(entry packmeta.Entry) bool {
+	if entry.Tier == packmeta.TierWriter || entry.Removed == nil || entry.Held != nil {
 		return false
 	}
 	removedSize := int64(0)
@@ -152,11 +153,11 @@ func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
 			removedSize += segment.Size
 		}
 	}
-	return entry.Tier == metastore.TierFinal && 2*removedSize > entry.Size || p.hasOverdueBytes(entry)
+	return entry.Tier == packmeta.TierFinal && 2*removedSize > entry.Size || p.hasOverdueBytes(entry)
 }
 
 // hasOverdueBytes reports whether entry has a removed segment whose tenant is deleted, or which expired over maxExpiredAge ago.
-func (p *expiryPolicy) hasOverdueBytes(entry metastore.Entry) bool {
+func (p *expiryPolicy) hasOverdueBytes(entry packmeta.Entry) bool {
 	for item := range entry.Segments {
 		if !entry.Removed.Contains(item) || entry.Held.Contains(item) {
 			continue
@@ -171,7 +172,7 @@ func (p *expiryPolicy) hasOverdueBytes(entry metastore.Entry) bool {
 }
 
 // listPinningItems returns the soft-deleted items of entry if they keep overdue bytes from being freed.
-func (p *expiryPolicy) listPinningItems(entry metastore.Entry) (items []int) {
+func (p *expiryPolicy) listPinningItems(entry packmeta.Entry) (items []int) {
 	if entry.Held == nil || !p.hasOverdueBytes(entry) {
 		return nil
 	}
@@ -195,7 +196,7 @@ func (e *Enforcer) ApplyRetention(ctx context.Context) error {
 	policy := &expiryPolicy{view: view, time: now, gracePeriod: e.GracePeriod, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
 	var expired []string
 	request, softDeletedRowCounts := compaction.RepackRequest{Restored: map[string][]int{}, Moved: map[string][]int{}}, map[string]int64{}
-	for entry := range e.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
+	for entry := range e.Entries.Entries(packmeta.TierWriter, packmeta.TierFinal) {
 		plan := policy.planEntry(entry)
 		if len(plan.destroy)+len(plan.softDelete) > 0 {
 			expired = append(expired, entry.Object)

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -14,14 +15,14 @@ func TestEarlierRetentionKeepsEveryFileWithAnEarlierRow(t *testing.T) {
 	const short, long = tenant.Duration(time.Hour), tenant.Duration(100 * time.Hour)
 	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: short}, EarlierRetention: tenant.EarlierRetention{Retention: long, UntilSnapshot: 20}}
 	policy := &expiryPolicy{
-		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}}),
+		view:    clusterview.NewView(clusterview.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}}),
 		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30},
 	}
-	pack := &metastore.Pack{}
+	pack := &packmeta.Pack{}
 	for _, revisions := range [][2]int64{{5, 10}, {11, 20}, {20, 25}, {21, 30}, {21, 31}} {
-		pack.Segments = append(pack.Segments, metastore.Segment{Tenant: owner.Ref(), OldestRevision: revisions[0], NewestRevision: revisions[1]})
+		pack.Segments = append(pack.Segments, packmeta.Segment{Tenant: owner.Ref(), OldestRevision: revisions[0], NewestRevision: revisions[1]})
 	}
-	require.Equal(t, []int{0, 3}, policy.planEntry(metastore.Entry{Pack: pack}).destroy)
+	require.Equal(t, []int{0, 3}, policy.planEntry(packmeta.Entry{Pack: pack}).destroy)
 }
 
 func TestSuspendedExpiryRestoresSoftDeletedSegmentsWithinRetention(t *testing.T) {
@@ -29,12 +30,12 @@ func TestSuspendedExpiryRestoresSoftDeletedSegmentsWithinRetention(t *testing.T)
 	const retention = tenant.Duration(time.Hour)
 	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: retention}}
 	policy := &expiryPolicy{
-		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
+		view:    clusterview.NewView(clusterview.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
 		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{retention: 30},
 	}
 	for revision, expected := range map[int64]segmentState{10: stateUnknown, 40: stateLive} {
-		segment := metastore.Segment{Tenant: owner.Ref(), OldestRevision: revision, NewestRevision: revision}
-		require.Equal(t, expected, policy.chooseSegmentState(metastore.Entry{}, &segment))
+		segment := packmeta.Segment{Tenant: owner.Ref(), OldestRevision: revision, NewestRevision: revision}
+		require.Equal(t, expected, policy.chooseSegmentState(packmeta.Entry{}, &segment))
 	}
 }
 
@@ -43,14 +44,14 @@ func TestSuspendedExpiryRemovesOnlyDeletedTenants(t *testing.T) {
 	const retention = tenant.Duration(time.Hour)
 	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: retention}}
 	policy := &expiryPolicy{
-		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
+		view:    clusterview.NewView(clusterview.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
 		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{retention: 30},
 	}
-	pack := &metastore.Pack{}
+	pack := &packmeta.Pack{}
 	for _, ref := range []tenant.Ref{owner.Ref(), {ID: "deleted", Incarnation: 2}} {
-		pack.Segments = append(pack.Segments, metastore.Segment{Tenant: ref, OldestRevision: 5, NewestRevision: 10})
+		pack.Segments = append(pack.Segments, packmeta.Segment{Tenant: ref, OldestRevision: 5, NewestRevision: 10})
 	}
-	require.Equal(t, entryExpiry{destroy: []int{1}}, policy.planEntry(metastore.Entry{Pack: pack}))
+	require.Equal(t, entryExpiry{destroy: []int{1}}, policy.planEntry(packmeta.Entry{Pack: pack}))
 }
 
 func TestRecordWithoutATenantExpiresWithTheLongestRetention(t *testing.T) {
@@ -60,17 +61,17 @@ func TestRecordWithoutATenantExpiresWithTheLongestRetention(t *testing.T) {
 		{ID: "short", Incarnation: 1, Limits: tenant.Limits{Retention: short}}, {ID: "long", Incarnation: 2, Limits: tenant.Limits{Retention: long}},
 	}
 	for name, test := range map[string]struct {
-		view     metastore.ViewContents
+		view     clusterview.ViewContents
 		revision int64
 		expected []int
 	}{
-		"after every retention": {metastore.ViewContents{Tenants: tenants}, 10, []int{0}},
-		"within one retention":  {metastore.ViewContents{Tenants: tenants}, 11, nil},
-		"suspended expiry":      {metastore.ViewContents{Tenants: tenants, IsExpirySuspended: true}, 10, nil},
-		"no tenant":             {metastore.ViewContents{}, 10, nil},
+		"after every retention": {clusterview.ViewContents{Tenants: tenants}, 10, []int{0}},
+		"within one retention":  {clusterview.ViewContents{Tenants: tenants}, 11, nil},
+		"suspended expiry":      {clusterview.ViewContents{Tenants: tenants, IsExpirySuspended: true}, 10, nil},
+		"no tenant":             {clusterview.ViewContents{}, 10, nil},
 	} {
-		policy := &expiryPolicy{view: metastore.NewView(test.view), tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30}}
-		entry := metastore.Entry{Pack: &metastore.Pack{Quarantined: []metastore.QuarantinedRecord{{}}}, Revision: test.revision}
+		policy := &expiryPolicy{view: clusterview.NewView(test.view), tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30}}
+		entry := packmeta.Entry{Pack: &packmeta.Pack{Quarantined: []packmeta.QuarantinedRecord{{}}}, Revision: test.revision}
 		require.Equal(t, test.expected, policy.planEntry(entry).destroy, name)
 	}
 }

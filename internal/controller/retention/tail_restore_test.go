@@ -8,7 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestEventsThatARaisedRetentionBringsBackEndTheTailsOfTheirTable(t *testing.T) {
@@ -17,7 +17,7 @@ func TestEventsThatARaisedRetentionBringsBackEndTheTailsOfTheirTable(t *testing.
 	stop := c.StartCatalog()
 	c.StartCompactor()
 	c.Commit(c.NewFile(first, 1, 2), c.NewFile(second, 3))
-	listAfter := func(stream metastore.Stream, snapshot int64) (listing *catalogclient.Listing) {
+	listAfter := func(stream packmeta.Stream, snapshot int64) (listing *catalogclient.Listing) {
 		c.WaitUntil("a catalog answers", func() bool {
 			var err error
 			listing, err = c.Catalog.ListFiles(t.Context(), catalogclient.ListRequest{

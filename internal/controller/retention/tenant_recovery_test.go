@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestEventsOfATenantThatARestoreMissedBringItBack(t *testing.T) {
 	t.Parallel()
 	c := storagetest.Start(t)
-	lost := metastore.Stream{Tenant: tenant.Ref{ID: "late", Incarnation: c.RestoreWithGap()}, Table: tenant.Logs}
+	lost := packmeta.Stream{Tenant: tenant.Ref{ID: "late", Incarnation: c.RestoreWithGap()}, Table: tenant.Logs}
 	c.Commit(c.NewFile(lost, 1, 2))
 	c.StartCatalog()
 	c.WaitUntil("the tenant exists", func() bool {

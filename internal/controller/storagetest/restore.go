@@ -19,6 +19,6 @@ func (c *Cluster) RestoreWithGap() uint64 {
 	require.NoError(c.t, err)
 	_, err = etcd.Put(ctx, "zorvane/change-log", "\x01{}")
 	require.NoError(c.t, err)
-	require.NoError(c.t, c.Metastore.FinishRestore(ctx, true, nil))
+	require.NoError(c.t, c.Metastore.Recovery.FinishRestore(ctx, true, nil))
 	return uint64(revision + 1)
 }

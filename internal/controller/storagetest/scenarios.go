@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 // StartWithTwoTenants marks t as parallel, and starts a cluster with the tenants "first" and "second".
-func StartWithTwoTenants(t *testing.T) (c *Cluster, first, second metastore.Stream) {
+func StartWithTwoTenants(t *testing.T) (c *Cluster, first, second packmeta.Stream) {
 	t.Parallel()
 	c = Start(t)
 	return c, c.CreateTenant("first", 0), c.CreateTenant("second", 0)
@@ -35,6 +35,6 @@ func AddStartMarker(t *testing.T, backend *objstoretest.Backend, id string) (isR
 
 // WaitForInventories returns after a whole sweep of the object store that started after the call.
 func WaitForInventories(c *Cluster) {
-	target := c.Backends[0].CountListings(metastore.PackObjectPrefix) + 3
-	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountListings(metastore.PackObjectPrefix) >= target })
+	target := c.Backends[0].CountListings(packmeta.PackObjectPrefix) + 3
+	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountListings(packmeta.PackObjectPrefix) >= target })
 }

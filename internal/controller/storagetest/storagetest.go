@@ -24,8 +24,10 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -48,7 +50,7 @@ type Cluster struct {
 	Queue     *queuetest.Queue
 	Catalog   *catalogclient.Client
 	// Partition is the only data partition.
-	Partition metastore.Partition
+	Partition clusterview.Partition
 	// Config is used by StartCatalog. By default only forced compaction runs, and garbage is collected at once.
 	Config controller.Config
 	// Controller is that of the last StartCatalog.
@@ -59,7 +61,7 @@ type Cluster struct {
 	rpc             *rpc.Client
 	watcher         *metastore.Watcher
 	mutex           sync.Mutex // guards position
-	position        metastore.Position
+	position        clusterview.Position
 	nodeCount       int
 }
 
@@ -81,8 +83,8 @@ func Start(t testing.TB) *Cluster {
 	leadership, err := c.Metastore.Campaign(t.Context(), "setup")
 	require.NoError(t, err)
 	defer leadership.Resign()
-	partitions, err := leadership.CreatePartitions(t.Context(), metastore.Partition{
-		Members: [3]string{"a", "b", "c"}, Kind: metastore.PartitionShared, State: metastore.PartitionActive,
+	partitions, err := leadership.CreatePartitions(t.Context(), clusterview.Partition{
+		Members: [3]string{"a", "b", "c"}, Kind: clusterview.PartitionShared, State: clusterview.PartitionActive,
 	})
 	require.NoError(t, err)
 	c.Partition = partitions[0]
@@ -97,7 +99,7 @@ func (c *Cluster) register(role, name, url string, stopNode func()) (stop func()
 		registration.Close()
 	})
 	c.t.Cleanup(stop)
-	_, err := c.watcher.WaitUntil(c.t.Context(), func(view *metastore.View) bool {
+	_, err := c.watcher.WaitUntil(c.t.Context(), func(view *clusterview.View) bool {
 		n, _ := view.GetNode(name)
 		return n.IsLive
 	})
@@ -160,16 +162,16 @@ func (c *Cluster) StartWriter(claimRecord func(context.Context, *payload.QueuedP
 
 // CreateTenant creates or updates a tenant with a query timeout that does not delay garbage collection, and returns
 // its logs. A zero retention is the default.
-func (c *Cluster) CreateTenant(id string, retention time.Duration) metastore.Stream {
+func (c *Cluster) CreateTenant(id string, retention time.Duration) packmeta.Stream {
 	limits := tenant.Limits{QueryTimeout: tenant.Duration(time.Second), Retention: tenant.Duration(retention)}
 	created, err := c.Metastore.PutTenant(c.t.Context(), id, limits.WithDefaults())
 	require.NoError(c.t, err)
-	return metastore.Stream{Tenant: created.Ref(), Table: tenant.Logs}
+	return packmeta.Stream{Tenant: created.Ref(), Table: tenant.Logs}
 }
 
 // File is the contents of one segment.
 type File struct {
-	Stream metastore.Stream
+	Stream packmeta.Stream
 	Data   []byte
 	Info   segment.Info
 	// IsQuarantined marks Data as a queue record, not a segment.
@@ -179,7 +181,7 @@ type File struct {
 }
 
 // NewFile returns a file whose rows have the given values of the field "id".
-func (c *Cluster) NewFile(stream metastore.Stream, ids ...int64) File {
+func (c *Cluster) NewFile(stream packmeta.Stream, ids ...int64) File {
 	events := make([]batch.Event, len(ids))
 	for index, id := range ids {
 		events[index] = batch.Event{Time: 1e18 + id, Fields: map[string]any{"id": id, "tenant": stream.Tenant.ID}}
@@ -190,22 +192,22 @@ func (c *Cluster) NewFile(stream metastore.Stream, ids ...int64) File {
 }
 
 // Commit uploads files as one pack, and commits it as the next queue offset.
-func (c *Cluster) Commit(files ...File) *metastore.Pack {
+func (c *Cluster) Commit(files ...File) *packmeta.Pack {
 	ctx, endLease := context.WithCancel(c.t.Context())
 	defer endLease()
 	lease, err := c.Metastore.NewUploadLeases(ctx).Acquire(ctx)
 	require.NoError(c.t, err)
-	pack := &metastore.Pack{Object: lease.NewObjectName()}
+	pack := &packmeta.Pack{Object: lease.NewObjectName()}
 	var data []byte
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b File) int { return a.Stream.Compare(b.Stream) }) {
 		if file.IsQuarantined {
-			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{Reason: file.Reason, QueueOffset: file.QueueOffset,
+			pack.Quarantined = append(pack.Quarantined, packmeta.QuarantinedRecord{Reason: file.Reason, QueueOffset: file.QueueOffset,
 				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: crc32c.Checksum(file.Data),
 			})
 			data = append(data, file.Data...)
 			continue
 		}
-		pack.Segments = append(pack.Segments, metastore.Segment{
+		pack.Segments = append(pack.Segments, packmeta.Segment{
 			Tenant: file.Stream.Tenant, Table: file.Stream.Table, Offset: int64(len(data)), Size: file.Info.Size, Checksum: file.Info.Checksum,
 			FooterSize: file.Info.FooterSize, RowCount: file.Info.RowCount, MinTime: file.Info.MinTime, MaxTime: file.Info.MaxTime,
 		})
@@ -225,7 +227,7 @@ func (c *Cluster) Commit(files ...File) *metastore.Pack {
 }
 
 // readNextPositionLocked returns the position after the first uncommitted record, which it appends if there is none.
-func (c *Cluster) readNextPositionLocked() metastore.Position {
+func (c *Cluster) readNextPositionLocked() clusterview.Position {
 	ctx, committed := c.t.Context(), queue.Position(c.position)
 	status, err := c.Queue.Status(ctx, c.Partition.ID)
 	if err == nil && status.End == committed {
@@ -234,18 +236,18 @@ func (c *Cluster) readNextPositionLocked() metastore.Position {
 	require.NoError(c.t, err)
 	result, err := c.Queue.Read(ctx, queue.ReadRequest{Partition: c.Partition.ID, From: committed, MaxBytes: 1})
 	require.NoError(c.t, err)
-	return metastore.Position(result.Next)
+	return clusterview.Position(result.Next)
 }
 
 // ListFiles returns all files of stream at a linearizable snapshot.
-func (c *Cluster) ListFiles(stream metastore.Stream) []catalogclient.File {
+func (c *Cluster) ListFiles(stream packmeta.Stream) []catalogclient.File {
 	listing, err := c.Catalog.ListFiles(c.t.Context(), catalogclient.ListRequest{Tenant: stream.Tenant, Table: stream.Table, Start: catalogclient.MinTime, End: catalogclient.MaxTime})
 	require.NoError(c.t, err)
 	return listing.Files
 }
 
 // ReadIDs returns the sorted values of "id" in the files of stream.
-func (c *Cluster) ReadIDs(stream metastore.Stream) (ids []int64) {
+func (c *Cluster) ReadIDs(stream packmeta.Stream) (ids []int64) {
 	for _, file := range c.ListFiles(stream) {
 		data, err := c.Objects.ReadRange(c.t.Context(), objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size)
 		require.NoError(c.t, err)

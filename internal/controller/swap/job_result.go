@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // ReplaceInputs stages the result of a job.
@@ -18,7 +19,7 @@ func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclien
 		isSkipped[ItemKey{skipped.Object, skipped.Item}] = true
 	}
 	isOutdated := b.findOutdatedStreams(job)
-	missingRowCounts, isOutputSoftDeleted := map[metastore.Stream]int64{}, map[metastore.Stream]bool{}
+	missingRowCounts, isOutputSoftDeleted := map[packmeta.Stream]int64{}, map[packmeta.Stream]bool{}
 	for _, merge := range job.Merges {
 		isOutputSoftDeleted[merge.Stream] = merge.IsOutputSoftDeleted // The merges of a job all have the same value.
 		consumeInput := b.RemoveItem
@@ -37,7 +38,7 @@ func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclien
 		}
 	}
 	for _, pack := range result.Packs {
-		added := &stagedEntry{Entry: metastore.Entry{Pack: pack}, isAdded: true}
+		added := &stagedEntry{Entry: packmeta.Entry{Pack: pack}, isAdded: true}
 		for item := range pack.Segments {
 			if segment := &pack.Segments[item]; isOutdated[segment.Stream()] {
 				added.Removed.Add(item)
@@ -64,12 +65,12 @@ func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclien
 }
 
 // findOutdatedStreams returns the streams of job with an input that is no longer live, or for a restore no longer soft-deleted.
-func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[metastore.Stream]bool {
-	entries := make([]metastore.Entry, len(job.Packs))
+func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[packmeta.Stream]bool {
+	entries := make([]packmeta.Entry, len(job.Packs))
 	for index, pack := range job.Packs {
 		entries[index], _ = b.GetEntry(pack.Name)
 	}
-	isOutdated := map[metastore.Stream]bool{}
+	isOutdated := map[packmeta.Stream]bool{}
 	for _, merge := range job.Merges {
 		for _, input := range merge.Inputs {
 			entry := entries[input.Pack]

@@ -9,7 +9,10 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/release"
 )
 
@@ -19,13 +22,13 @@ const (
 	// MaxEntryCount is the number of entries that a background task changes in one swap.
 	MaxEntryCount = 512
 	// maxSwapItemCount is the number of items in the staged entries at which a background task ends a swap. An updated
-	// entry is written whole, so this keeps the transaction within metastore.MaxRequestBytes.
+	// entry is written whole, so this keeps the transaction within metaapi.MaxRequestBytes.
 	maxSwapItemCount = 16 << 10
 )
 
 // Store applies swaps, fenced by the term.
 type Store interface {
-	SwapEntries(ctx context.Context, swap *metastore.Swap) (int64, error)
+	SwapEntries(ctx context.Context, swap *packmeta.Swap) (int64, error)
 }
 
 // Entries is the catalog's index.
@@ -42,11 +45,11 @@ type Swapper struct {
 	// semaphore serializes swaps. Concurrent ones would be safe, but all except one would conflict.
 	semaphore chan struct{}
 	// views gives the cluster version. Without it, garbage records list no tenants.
-	views metastore.ViewSource
+	views clusterview.ViewSource
 }
 
 // NewSwapper returns the swapper of one term. views may be nil.
-func NewSwapper(store Store, entries Entries, views metastore.ViewSource) *Swapper {
+func NewSwapper(store Store, entries Entries, views clusterview.ViewSource) *Swapper {
 	return &Swapper{store: store, entries: entries, views: views, semaphore: make(chan struct{}, 1)}
 }
 
@@ -68,17 +71,17 @@ func (s *Swapper) Commit(ctx context.Context, build func(*Builder) error) error 
 		}
 		swap := builder.buildSwap(baseRevision)
 		if s.views != nil && s.views.GetView().ClusterVersion >= release.ClusterVersion3 {
-			deleted := make([]metastore.Entry, len(swap.Delete))
+			deleted := make([]packmeta.Entry, len(swap.Delete))
 			for index, replaced := range swap.Delete {
 				deleted[index] = builder.staged[replaced.Object].Entry
 			}
-			swap.DeletedTenants = metastore.ListGarbageTenants(deleted)
+			swap.DeletedTenants = packmeta.ListGarbageTenants(deleted)
 		}
 		revision, err := s.store.SwapEntries(ctx, swap)
 		if err == nil {
 			return s.entries.WaitForSnapshot(ctx, revision)
 		}
-		if attempt == maxSwapAttempts || !errors.Is(err, metastore.ErrConflict) && !errors.Is(err, metastore.ErrUnavailable) {
+		if attempt == maxSwapAttempts || !errors.Is(err, metaapi.ErrConflict) && !errors.Is(err, metaapi.ErrUnavailable) {
 			return fmt.Errorf("swap entries: %w", err)
 		}
 		if err := s.entries.Sync(ctx); err != nil {
@@ -113,7 +116,7 @@ type ItemKey struct {
 
 // stagedEntry is an entry as it will be after the swap.
 type stagedEntry struct {
-	metastore.Entry
+	packmeta.Entry
 	isAdded, isUpdated, isTrimmed bool
 }
 
@@ -123,19 +126,19 @@ type Builder struct {
 	staged  map[string]*stagedEntry
 	// itemCount is the number of items in the existing entries that are staged.
 	itemCount int
-	// restoresRows is [metastore.Swap.ReturnsHeldRows].
+	// restoresRows is [packmeta.Swap.ReturnsHeldRows].
 	restoresRows bool
 }
 
 // GetEntry returns the entry of object with the changes that are staged.
-func (b *Builder) GetEntry(object string) (metastore.Entry, bool) {
+func (b *Builder) GetEntry(object string) (packmeta.Entry, bool) {
 	if staged := b.staged[object]; staged != nil {
 		return staged.Entry, true
 	}
 	return b.entries.GetEntry(object)
 }
 
-func (b *Builder) stage(entry metastore.Entry) *stagedEntry {
+func (b *Builder) stage(entry packmeta.Entry) *stagedEntry {
 	if b.staged[entry.Object] == nil {
 		entry.Removed, entry.Held = slices.Clone(entry.Removed), slices.Clone(entry.Held)
 		b.staged[entry.Object] = &stagedEntry{Entry: entry}
@@ -145,8 +148,8 @@ func (b *Builder) stage(entry metastore.Entry) *stagedEntry {
 }
 
 // AddPack stages a new entry for pack, without the items in removed.
-func (b *Builder) AddPack(pack *metastore.Pack, removed metastore.ItemSet) {
-	b.staged[pack.Object] = &stagedEntry{Entry: metastore.Entry{Pack: pack, Removed: removed}, isAdded: true, isTrimmed: removed.Count() > 0}
+func (b *Builder) AddPack(pack *packmeta.Pack, removed packmeta.ItemSet) {
+	b.staged[pack.Object] = &stagedEntry{Entry: packmeta.Entry{Pack: pack, Removed: removed}, isAdded: true, isTrimmed: removed.Count() > 0}
 }
 
 // RemoveItem reports whether the item was live.
@@ -181,7 +184,7 @@ func (b *Builder) PurgeItem(object string, item int) bool {
 }
 
 // UpdatePack passes a copy of the pack to update, which may change its tier and locations.
-func (b *Builder) UpdatePack(object string, update func(*metastore.Pack)) {
+func (b *Builder) UpdatePack(object string, update func(*packmeta.Pack)) {
 	entry, exists := b.GetEntry(object)
 	if !exists {
 		return
@@ -193,8 +196,8 @@ func (b *Builder) UpdatePack(object string, update func(*metastore.Pack)) {
 	}
 }
 
-func (b *Builder) buildSwap(baseRevision int64) *metastore.Swap {
-	swap := &metastore.Swap{BaseRevision: baseRevision, ReturnsHeldRows: b.restoresRows, Trim: map[string]metastore.ItemSet{}, Held: map[string]metastore.ItemSet{}}
+func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
+	swap := &packmeta.Swap{BaseRevision: baseRevision, ReturnsHeldRows: b.restoresRows, Trim: map[string]packmeta.ItemSet{}, Held: map[string]packmeta.ItemSet{}}
 	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
 		staged := b.staged[object]
 		switch {

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -25,15 +26,16 @@ type Catalog interface {
 
 // Dependencies are what administration needs from the gateway and the other roles.
 type Dependencies struct {
-	Tenants metastore.TenantStore
-	Audit   metastore.AuditStore
-	Nodes   metastore.NodeStore
-	Records metastore.RecordStore
-	Views   *metastore.Watcher
-	Peers   *metastore.Peers
-	Queue   queue.Client
-	Catalog Catalog
-	Meters  *metering.Table[metering.Meter]
+	Tenants  metastore.TenantStore
+	Audit    metastore.AuditStore
+	Nodes    metastore.NodeStore
+	Records  metastore.RecordStore
+	Recovery recovery.Store
+	Views    *metastore.Watcher
+	Peers    *metastore.Peers
+	Queue    queue.Client
+	Catalog  Catalog
+	Meters   *metering.Table[metering.Meter]
 	// GetShard returns the partitions and query workers of a tenant.
 	GetShard func(tenant.Ref) api.Shard
 	// RefreshView returns once this gateway's view has every change so far.

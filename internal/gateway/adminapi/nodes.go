@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -20,7 +20,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	isMember := func(partition metastore.Partition) bool { return slices.Contains(partition.Members[:], name) }
+	isMember := func(partition clusterview.Partition) bool { return slices.Contains(partition.Members[:], name) }
 	if index := slices.IndexFunc(view.Partitions, isMember); index >= 0 {
 		return apierror.New(apierror.Invalid, "node_has_partitions",
 			"node %q is a member of partition %d: drain it and wait until it has no partition", name, view.Partitions[index].ID)

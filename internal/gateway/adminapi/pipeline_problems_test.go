@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 )
 
@@ -17,8 +17,8 @@ func TestStatusReportsAFullQueue(t *testing.T) {
 	a.Queue = client
 	for _, usedPercent := range []int64{99, 100} {
 		client.UsedPercent.Store(usedPercent)
-		status := api.ClusterStatus{Partitions: a.collectPartitionStatuses(t.Context(), []metastore.Partition{{Kind: metastore.PartitionShared}})}
-		problems := listPipelineProblems(&status, &metastore.View{})
+		status := api.ClusterStatus{Partitions: a.collectPartitionStatuses(t.Context(), []clusterview.Partition{{Kind: clusterview.PartitionShared}})}
+		problems := listPipelineProblems(&status, &clusterview.View{})
 		require.Equal(t, usedPercent == 100, slices.ContainsFunc(problems, func(problem api.Problem) bool { return problem.Code == "queue_full" }))
 	}
 }
@@ -26,7 +26,7 @@ func TestStatusReportsAFullQueue(t *testing.T) {
 func TestStatusReportsAMissingWriter(t *testing.T) {
 	expected := api.NewProblem("role_unavailable", api.SeverityError, "no writer node is available")
 	for _, isLive := range []bool{false, true} {
-		view := &metastore.View{Nodes: []metastore.Node{{Name: "writer-0", Role: "writer", IsLive: isLive}}}
+		view := &clusterview.View{Nodes: []clusterview.Node{{Name: "writer-0", Role: "writer", IsLive: isLive}}}
 		require.Equal(t, !isLive, slices.Contains(listPipelineProblems(&api.ClusterStatus{}, view), expected))
 	}
 }

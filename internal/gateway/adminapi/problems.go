@@ -6,12 +6,12 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 // listProblems returns everything that is wrong with the cluster, errors first. It is the only definition of health:
 // `zorvane status` and the Cluster page show its result.
-func listProblems(status *api.ClusterStatus, view *metastore.View, controllerProblems []api.Problem) []api.Problem {
+func listProblems(status *api.ClusterStatus, view *clusterview.View, controllerProblems []api.Problem) []api.Problem {
 	problems := append([]api.Problem{}, slices.Concat(
 		listMetastoreProblems(status),
 		listRecoveryProblems(view),
@@ -30,7 +30,7 @@ func listProblems(status *api.ClusterStatus, view *metastore.View, controllerPro
 func listMetastoreProblems(status *api.ClusterStatus) (problems []api.Problem) {
 	if status.Stale {
 		problems = append(problems, api.NewProblem("metastore_unavailable", api.SeverityError, "the metastore has no quorum, so this status may be out of date"))
-	} else if status.CountNodes(metastore.MemberRole, func(api.NodeStatus) bool { return true }) > 0 && countVoters(status) == 0 {
+	} else if status.CountNodes(clusterview.MemberRole, func(api.NodeStatus) bool { return true }) > 0 && countVoters(status) == 0 {
 		problems = append(problems, api.NewProblem("metastore_unavailable", api.SeverityError, "the metastore did not list its voters"))
 	}
 	return problems
@@ -66,10 +66,10 @@ func listPartitionProblems(status *api.ClusterStatus) (problems []api.Problem) {
 	}
 	for index := range status.Partitions {
 		switch partition := &status.Partitions[index]; {
-		case partition.State == string(metastore.PartitionCreating): // It has no record yet.
+		case partition.State == string(clusterview.PartitionCreating): // It has no record yet.
 		case partition.Error != "":
 			problems = append(problems, api.NewProblem("partition_unavailable", api.SeverityError, "partition %d: %s", partition.ID, partition.Error))
-		case partition.State == string(metastore.PartitionActive) && partition.Kind != string(metastore.PartitionClaims) && partition.Writer == "":
+		case partition.State == string(clusterview.PartitionActive) && partition.Kind != string(clusterview.PartitionClaims) && partition.Writer == "":
 			problems = append(problems, api.NewProblem("partition_unassigned", api.SeverityError, "partition %d has no writer", partition.ID))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -58,7 +59,7 @@ func raiseZoneSeverity(status *api.ClusterStatus, problems []api.Problem) {
 }
 
 func countVoters(status *api.ClusterStatus) int {
-	return status.CountNodes(metastore.MemberRole, func(n api.NodeStatus) bool { return n.Voter })
+	return status.CountNodes(clusterview.MemberRole, func(n api.NodeStatus) bool { return n.Voter })
 }
 
 // listZoneProblems assumes that a node without --zone is in zone.
@@ -72,7 +73,7 @@ func listZoneProblems(status *api.ClusterStatus, zone string) (problems []api.Pr
 		fragile = append(fragile, "queue nodes")
 	}
 	if voterCount := countVoters(status); voterCount > 0 {
-		remainingCount := status.CountNodes(metastore.MemberRole, func(n api.NodeStatus) bool { return n.Voter && isSurvivor(n) })
+		remainingCount := status.CountNodes(clusterview.MemberRole, func(n api.NodeStatus) bool { return n.Voter && isSurvivor(n) })
 		if 2*remainingCount <= voterCount {
 			stopped = append(stopped, "the metastore")
 		} else if remainingCount < metastore.MinVoterCount {

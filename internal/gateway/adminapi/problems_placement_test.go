@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 // newZonedStatus returns a cluster that survives the loss of any zone. Node number N of each role is in zone "abc"[N%3].
@@ -59,11 +59,11 @@ func TestPlacementProblemsNameWhatAZoneLossWouldStop(t *testing.T) {
 
 // isStatusHealthy reports whether `zorvane status` would exit with 0.
 func isStatusHealthy(status *api.ClusterStatus, controllerProblems ...api.Problem) bool {
-	var contents metastore.ViewContents
+	var contents clusterview.ViewContents
 	for _, n := range status.Nodes {
-		contents.Nodes = append(contents.Nodes, metastore.Node{Name: n.Name, Role: n.Role, IsLive: n.Live})
+		contents.Nodes = append(contents.Nodes, clusterview.Node{Name: n.Name, Role: n.Role, IsLive: n.Live})
 	}
-	status.Problems = listProblems(status, metastore.NewView(contents), controllerProblems)
+	status.Problems = listProblems(status, clusterview.NewView(contents), controllerProblems)
 	return status.IsHealthy()
 }
 

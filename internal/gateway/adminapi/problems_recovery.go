@@ -8,10 +8,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
-func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
+func listRecoveryProblems(view *clusterview.View) (problems []api.Problem) {
 	switch {
 	case view.Restore.Revision != 0:
 		problems = append(problems, api.NewProblem("restore_unfinished", api.SeverityError,
@@ -39,7 +39,7 @@ func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
 }
 
 // listUnacknowledgedLosses returns the claims or data partitions that have an unacknowledged loss, and the time of the last one.
-func listUnacknowledgedLosses(view *metastore.View, isClaims bool) (partitions []uint32, lastTime string) {
+func listUnacknowledgedLosses(view *clusterview.View, isClaims bool) (partitions []uint32, lastTime string) {
 	for _, loss := range view.Losses {
 		if loss.IsClaims == isClaims && !loss.IsAcknowledged {
 			partitions, lastTime = append(partitions, loss.Partition), loss.Time.UTC().Format(time.RFC3339)
@@ -49,7 +49,7 @@ func listUnacknowledgedLosses(view *metastore.View, isClaims bool) (partitions [
 	return slices.Compact(partitions), lastTime
 }
 
-func registerLossGauge(registerer prometheus.Registerer, getView func() *metastore.View) {
+func registerLossGauge(registerer prometheus.Registerer, getView func() *clusterview.View) {
 	options := prometheus.GaugeOpts{Name: "zorvane_gateway_unacknowledged_losses", Help: "Partitions with a loss of records or claims that no operator has acknowledged."}
 	promauto.With(registerer).NewGaugeFunc(options, func() float64 {
 		view := getView()

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 )
 
@@ -24,7 +24,7 @@ func TestLossIsAnErrorUntilAcknowledged(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, int(families[0].GetMetric()[0].GetGauge().GetValue()))
 	}
-	for _, loss := range []metastore.Loss{{Partition: 1, EndOffset: 5, Time: time.Unix(1, 0)}, {Partition: 2, IsClaims: true}, {Partition: 1}} {
+	for _, loss := range []clusterview.Loss{{Partition: 1, EndOffset: 5, Time: time.Unix(1, 0)}, {Partition: 2, IsClaims: true}, {Partition: 1}} {
 		require.NoError(t, client.RecordLoss(ctx, loss))
 		requireLossCount(1)
 		changed, err := client.AcknowledgeLosses(ctx)

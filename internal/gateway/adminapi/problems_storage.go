@@ -12,7 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/query/routing"
 )
 
@@ -29,7 +29,7 @@ func (a *API) readControllerHealth(ctx context.Context) catalogclient.Health {
 }
 
 // listPipelineProblems returns what keeps acknowledged events from being committed, compacted or queried.
-func listPipelineProblems(status *api.ClusterStatus, view *metastore.View) (problems []api.Problem) {
+func listPipelineProblems(status *api.ClusterStatus, view *clusterview.View) (problems []api.Problem) {
 	if view.IsFull {
 		problems = append(problems, api.NewProblem("metastore_full", api.SeverityError, "the metastore is at --max-size-bytes, so nothing is committed"))
 	}
@@ -38,7 +38,7 @@ func listPipelineProblems(status *api.ClusterStatus, view *metastore.View) (prob
 			status.Partitions[index].ID, strings.Join(status.Partitions[index].Members, ", ")))
 	}
 	for _, role := range []string{catalogclient.Role, writerclient.Role, dedupclient.Role, "compactor", routing.Role} {
-		if !slices.ContainsFunc(view.ListNodes(role), metastore.Node.IsAvailable) {
+		if !slices.ContainsFunc(view.ListNodes(role), clusterview.Node.IsAvailable) {
 			problems = append(problems, api.NewProblem("role_unavailable", api.SeverityError, "no %s node is available", role))
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -16,7 +16,7 @@ import (
 // requireFinishedRestore refuses a change of tenants, keys or the cluster version during an unfinished restore, whose next attempt would undo it.
 func (a *API) requireFinishedRestore(serve httpapi.Handler) httpapi.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		status, err := metastore.RecoveryStore(a.Tenants).ReadLogStatus(r.Context())
+		status, err := a.Recovery.ReadLogStatus(r.Context())
 		if err = cmp.Or(err, status.Suspension); err != nil {
 			return err
 		}
@@ -31,7 +31,7 @@ const changeLogTimeout = 8 * time.Second
 func (a *API) waitForChangeLog(ctx context.Context, consequence string) (isLogged bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, changeLogTimeout)
 	defer cancel()
-	if err = a.SyncChangeLog(ctx); err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
+	if err = a.SyncChangeLog(ctx); err != nil && !errors.Is(err, recovery.ErrBackupsDisabled) {
 		return false, apierror.New(apierror.Unavailable, "not_backed_up", "%s; repeat the request: %v", consequence, err)
 	}
 	return err == nil, nil
@@ -48,7 +48,7 @@ func (a *API) logCriticalChange(ctx context.Context, consequence string) error {
 
 // logRevision is waitForChangeLog, but needs no controller if revision is backed up.
 func (a *API) logRevision(ctx context.Context, revision int64, consequence string) error {
-	isBackedUp, err := metastore.RecoveryStore(a.Tenants).IsRevisionBackedUp(ctx, revision)
+	isBackedUp, err := a.Recovery.IsRevisionBackedUp(ctx, revision)
 	if err == nil && !isBackedUp {
 		_, err = a.waitForChangeLog(ctx, consequence)
 	}

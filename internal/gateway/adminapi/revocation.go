@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -58,7 +59,7 @@ func (a *API) confirmRevocation(ctx context.Context, isViewCurrent bool) []strin
 		unconfirmed = a.Peers.ConfirmTenants(ctx, a.node.Role, routing.Role)
 	}
 	// A call can fail at once. A gateway without a lease has been cut off for longer than revocationTimeout already.
-	if slices.ContainsFunc(unconfirmed, func(n metastore.Node) bool { return n.Role == a.node.Role && n.IsLive }) {
+	if slices.ContainsFunc(unconfirmed, func(n clusterview.Node) bool { return n.Role == a.node.Role && n.IsLive }) {
 		<-ctx.Done()
 	}
 	names := []string{}

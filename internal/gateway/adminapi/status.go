@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -61,14 +62,14 @@ func (a *API) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
 }
 
 // describeNode returns what the metastore knows of a node, with the reason for which it is not ready.
-func describeNode(n metastore.Node, reason string) api.NodeStatus {
+func describeNode(n clusterview.Node, reason string) api.NodeStatus {
 	return api.NodeStatus{
 		Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining, Reason: reason,
 		Release: n.Release, MaxClusterVersion: n.MaxClusterVersion,
 	}
 }
 
-func listStoppedNodes(nodes []metastore.Node) (statuses []api.NodeStatus) {
+func listStoppedNodes(nodes []clusterview.Node) (statuses []api.NodeStatus) {
 	for _, n := range nodes {
 		if n.IsStopped {
 			statuses = append(statuses, describeNode(n, "it was stopped"))
@@ -77,8 +78,8 @@ func listStoppedNodes(nodes []metastore.Node) (statuses []api.NodeStatus) {
 	return statuses
 }
 
-func (a *API) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) []api.NodeStatus {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n metastore.Node) bool { return n.IsStopped })
+func (a *API) collectNodeStatuses(ctx context.Context, nodes []clusterview.Node) []api.NodeStatus {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n clusterview.Node) bool { return n.IsStopped })
 	statuses := make([]api.NodeStatus, len(nodes))
 	var calls errgroup.Group
 	calls.SetLimit(maxStatusCallCount)
@@ -113,7 +114,7 @@ func (a *API) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) [
 	return statuses
 }
 
-func (a *API) collectPartitionStatuses(ctx context.Context, partitions []metastore.Partition) []api.PartitionStatus {
+func (a *API) collectPartitionStatuses(ctx context.Context, partitions []clusterview.Partition) []api.PartitionStatus {
 	statuses := make([]api.PartitionStatus, len(partitions))
 	var calls errgroup.Group
 	calls.SetLimit(maxStatusCallCount)
@@ -134,7 +135,7 @@ func (a *API) collectPartitionStatuses(ctx context.Context, partitions []metasto
 				status.Error = err.Error()
 			} else {
 				status.EndOffset, status.LagRecords, status.LagBytes = reply.End.Offset, reply.End.Offset-reply.Trimmed.Offset, reply.BacklogBytes
-				status.IsFull = reply.UsedPercent >= 100 && partition.Kind != metastore.PartitionClaims
+				status.IsFull = reply.UsedPercent >= 100 && partition.Kind != clusterview.PartitionClaims
 			}
 			return nil
 		})

@@ -10,7 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -107,7 +107,7 @@ func (a *API) writeUsage(w http.ResponseWriter, r *http.Request, owner *tenant.T
 	usage, unreachable := a.collectUsage(r.Context(), usageRequest{Incarnation: owner.Incarnation})
 	status := a.buildTenantStatus(owner, usage[owner.Incarnation])
 	status.UnreachableGateways = unreachable
-	partitions := slices.DeleteFunc(slices.Clone(a.Views.GetView().Partitions), func(p metastore.Partition) bool { return !isInUse(status.Shard, p.ID) })
+	partitions := slices.DeleteFunc(slices.Clone(a.Views.GetView().Partitions), func(p clusterview.Partition) bool { return !isInUse(status.Shard, p.ID) })
 	status.LagBytes = sumLag(status.Shard, a.collectPartitionStatuses(r.Context(), partitions))
 	return httpapi.WriteJSON(w, http.StatusOK, status)
 }

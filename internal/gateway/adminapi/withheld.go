@@ -6,7 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // newWithheldHandler returns the handler that releases or discards the requests that were acknowledged after their key's revocation.
@@ -20,7 +20,7 @@ func (a *API) newWithheldHandler(isReleased bool) httpapi.Handler {
 		if err != nil {
 			return err
 		}
-		key := metastore.KeyRef{TenantID: owner.ID, KeyID: r.PathValue("key")}
+		key := tenant.KeyRef{TenantID: owner.ID, KeyID: r.PathValue("key")}
 		requestCount, err := a.Catalog.ResolveWithheld(r.Context(), catalogclient.WithheldDecision{Key: key, IsReleased: isReleased})
 		if err != nil {
 			return err

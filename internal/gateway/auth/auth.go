@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -104,7 +105,7 @@ func (a *Authenticator) AuthenticateAdmin(r *http.Request) error {
 }
 
 // findKey returns the key with secret, its tenant, and the view that has them, which is view or a newer one.
-func (a *Authenticator) findKey(ctx context.Context, view *metastore.View, secret string) (*tenant.Key, *tenant.Tenant, *metastore.View, error) {
+func (a *Authenticator) findKey(ctx context.Context, view *clusterview.View, secret string) (*tenant.Key, *tenant.Tenant, *clusterview.View, error) {
 	hash := tenant.HashSecret(secret)
 	key, owner, isFound := a.keys.getKey(view, hash)
 	if !isFound && strings.HasPrefix(secret, tenant.SecretPrefix) {
@@ -123,7 +124,7 @@ func (a *Authenticator) findKey(ctx context.Context, view *metastore.View, secre
 // explainUnknownKey returns the error for a key that view lacks after a refresh. Agents drop their data on a 401, so only the current
 // view of the cluster's own metastore justifies one. A store that was bootstrapped a second time has no partition before it is halted,
 // because the queue nodes halt it before they register.
-func (a *Authenticator) explainUnknownKey(view *metastore.View, refreshErr error) error {
+func (a *Authenticator) explainUnknownKey(view *clusterview.View, refreshErr error) error {
 	switch haltErr := view.CheckNotHalted(); {
 	case haltErr != nil:
 		return haltErr
@@ -146,7 +147,7 @@ func (a *Authenticator) AuthenticateCaller(ctx context.Context, secret string, s
 }
 
 // AuthenticateKey returns the tenant of the key with secret, and the view in which it found them.
-func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Tenant, *metastore.View, error) {
+func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Tenant, *clusterview.View, error) {
 	if secret == "" {
 		return nil, nil, errMissingCredential
 	}

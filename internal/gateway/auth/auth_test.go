@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -17,16 +18,16 @@ import (
 func TestUnknownKeyIsRetryableInANewMetastore(t *testing.T) {
 	authenticator := NewAuthenticator(metastoretest.Start(t).WatchView(""), "admin-token")
 	_, _, err := authenticator.AuthenticateKey(t.Context(), tenant.SecretPrefix+"unknown", AnyScope)
-	require.ErrorIs(t, err, metastore.ErrUnavailable)
+	require.ErrorIs(t, err, metaapi.ErrUnavailable)
 }
 
 func TestUnknownKeyIsInvalidOnlyInACurrentViewThatIsNotHalted(t *testing.T) {
 	a := NewAuthenticator(metastoretest.Start(t).WatchView(""), "admin-token")
-	contents := metastore.ViewContents{Partitions: []metastore.Partition{{ID: 1}}}
-	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), nil), errInvalidKey)
-	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), metastore.ErrUnavailable), errUnverifiableKey)
+	contents := clusterview.ViewContents{Partitions: []clusterview.Partition{{ID: 1}}}
+	require.ErrorIs(t, a.explainUnknownKey(clusterview.NewView(contents), nil), errInvalidKey)
+	require.ErrorIs(t, a.explainUnknownKey(clusterview.NewView(contents), metaapi.ErrUnavailable), errUnverifiableKey)
 	contents.RollbackEvidence = "the store was halted during the refresh"
-	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), nil), metastore.ErrRolledBack)
+	require.ErrorIs(t, a.explainUnknownKey(clusterview.NewView(contents), nil), metaapi.ErrRolledBack)
 }
 
 func TestUnknownKeyIsRetryableInAMetastoreOlderThanTheSavedView(t *testing.T) {
@@ -43,6 +44,6 @@ func TestUnknownKeyIsRetryableInAMetastoreOlderThanTheSavedView(t *testing.T) {
 
 	a := NewAuthenticator(metastoretest.Start(t).WatchView(viewPath), "admin-token")
 	require.Eventually(t, func() bool { return a.RefreshView(t.Context()) == nil }, time.Minute, 10*time.Millisecond)
-	view := metastore.NewView(metastore.ViewContents{Partitions: []metastore.Partition{{ID: 1}}})
+	view := clusterview.NewView(clusterview.ViewContents{Partitions: []clusterview.Partition{{ID: 1}}})
 	require.Equal(t, errUnconfirmedMetastore, a.explainUnknownKey(view, nil))
 }

@@ -3,16 +3,16 @@ package auth
 import (
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// keyCache replaces the two tree searches of [metastore.View.GetKey] with one hash lookup.
+// keyCache replaces the two tree searches of [clusterview.View.GetKey] with one hash lookup.
 //
 // Invariant: entries holds only keys that view has, so unknown keys cannot grow it, and no entry outlives its view.
 type keyCache struct {
 	mutex   sync.RWMutex
-	view    *metastore.View
+	view    *clusterview.View
 	entries map[tenant.KeyHash]keyEntry
 }
 
@@ -22,7 +22,7 @@ type keyEntry struct {
 }
 
 // getKey returns view.GetKey(hash).
-func (c *keyCache) getKey(view *metastore.View, hash tenant.KeyHash) (*tenant.Key, *tenant.Tenant, bool) {
+func (c *keyCache) getKey(view *clusterview.View, hash tenant.KeyHash) (*tenant.Key, *tenant.Tenant, bool) {
 	c.mutex.RLock()
 	entry, isFound := c.entries[hash]
 	isFound = isFound && c.view == view

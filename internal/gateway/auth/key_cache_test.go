@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -13,14 +13,14 @@ import (
 func TestKeyCacheReturnsWhatEachViewHas(t *testing.T) {
 	hash, owner := tenant.HashSecret("secret"), tenant.Tenant{ID: "acme", Incarnation: 1}
 	keys := []tenant.Key{{Hash: hash, Tenant: owner.Ref()}}
-	valid := metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{owner}, Keys: keys})
-	revoked := metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{owner}})
-	recreated := metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{{ID: owner.ID, Incarnation: 2}}, Keys: keys})
+	valid := clusterview.NewView(clusterview.ViewContents{Tenants: []tenant.Tenant{owner}, Keys: keys})
+	revoked := clusterview.NewView(clusterview.ViewContents{Tenants: []tenant.Tenant{owner}})
+	recreated := clusterview.NewView(clusterview.ViewContents{Tenants: []tenant.Tenant{{ID: owner.ID, Incarnation: 2}}, Keys: keys})
 	owner.Limits.Weight = 2
-	updated := metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{owner}, Keys: keys})
+	updated := clusterview.NewView(clusterview.ViewContents{Tenants: []tenant.Tenant{owner}, Keys: keys})
 
 	var cache keyCache
-	for index, view := range []*metastore.View{valid, valid, revoked, revoked, updated, updated, recreated, valid} {
+	for index, view := range []*clusterview.View{valid, valid, revoked, revoked, updated, updated, recreated, valid} {
 		expectedKey, expectedOwner, _ := view.GetKey(hash)
 		actualKey, actualOwner, isFound := cache.getKey(view, hash)
 		require.Equal(t, view == valid || view == updated, isFound, "view %d", index)

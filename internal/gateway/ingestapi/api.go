@@ -25,6 +25,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/inflight"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
@@ -70,7 +71,7 @@ func (c *Config) Validate() error {
 type Dependencies struct {
 	Authenticator *auth.Authenticator
 	Meters        *metering.Table[metering.Meter]
-	Views         metastore.ViewSource
+	Views         clusterview.ViewSource
 	Partitions    metastore.PartitionStore
 	Queue         queue.Client
 	// Objects is nil if the bulk path is off.

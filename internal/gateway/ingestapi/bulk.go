@@ -14,7 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/hedge"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -77,9 +77,9 @@ func (a *API) checkObjectStore(ctx context.Context) {
 	a.bulk.isStoreRegional.Store(!slices.ContainsFunc(a.Objects.Locations(), func(location string) bool { return a.Objects.GetZone(location) != "" }))
 }
 
-func (b *bulkPath) applyView(view *metastore.View) {
+func (b *bulkPath) applyView(view *clusterview.View) {
 	nodes := view.ListNodes(queue.Role)
-	b.isQueueZoned.Store(slices.ContainsFunc(nodes, func(n metastore.Node) bool { return n.Zone != nodes[0].Zone }))
+	b.isQueueZoned.Store(slices.ContainsFunc(nodes, func(n clusterview.Node) bool { return n.Zone != nodes[0].Zone }))
 }
 
 // rateSwitch compares a tenant's rate with a threshold, with hysteresis. Times are uptimes.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -52,7 +52,7 @@ func TestPathFollowsFlagZonesLimitAndOwnRate(t *testing.T) {
 		a := &API{Dependencies: Dependencies{Objects: store}, config: Config{BulkConfig: BulkConfig{BulkPath: c.flag, BulkRateKiB: 16}}}
 		a.bulk.uploader = payload.NewUploader(store)
 		a.checkObjectStore(t.Context())
-		a.bulk.applyView(metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Role: queue.Role, Zone: "a"}, {Role: queue.Role, Zone: c.queueZone}}}))
+		a.bulk.applyView(clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{{Role: queue.Role, Zone: "a"}, {Role: queue.Role, Zone: c.queueZone}}}))
 		request := &ingestRequest{
 			tenantSettings: &tenantSettings{owner: &tenant.Tenant{Limits: tenant.Limits{IngestPath: c.path}}},
 			state:          &tenantState{}, ingestOutcome: ingestOutcome{decodedBytes: c.requestBytes}, clusterVersion: release.ClusterVersion3,

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -15,7 +15,7 @@ const lossReportInterval = time.Second
 func (a *API) reportLosses(ctx context.Context) {
 	retry.RepeatUntilDone(ctx, lossReportInterval, func() {
 		a.appender.ReportLosses(func(partition uint32) error {
-			return a.Partitions.RecordLoss(ctx, metastore.Loss{Partition: partition, Time: clock.Now()})
+			return a.Partitions.RecordLoss(ctx, clusterview.Loss{Partition: partition, Time: clock.Now()})
 		})
 	})
 }

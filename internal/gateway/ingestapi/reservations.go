@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -30,7 +30,7 @@ func (a *API) manageReservations(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
 		defer cancel()
 		for _, change := range planner.PlanChanges(clock.GetUptime(), current.Topology, a.listOwnedRates(current)) {
-			if err := a.applyChange(ctx, change); err != nil && !errors.Is(err, metastore.ErrConflict) {
+			if err := a.applyChange(ctx, change); err != nil && !errors.Is(err, metaapi.ErrConflict) {
 				a.node.Logger.Debug("cannot change a reservation", "tenant", change.Tenant.ID, "partition", change.Partition, "error", err)
 			}
 		}

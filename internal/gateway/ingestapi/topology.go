@@ -8,7 +8,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -23,7 +23,7 @@ type topology struct {
 }
 
 // ApplyView updates the quota peers and the partitions that requests are routed to. Calls must not overlap.
-func (a *API) ApplyView(view *metastore.View) {
+func (a *API) ApplyView(view *clusterview.View) {
 	a.bulk.applyView(view)
 
 	a.Quotas.SetPeers(listQuotaPeers(view.ListNodes(a.node.Role)))
@@ -38,7 +38,7 @@ func (a *API) ApplyView(view *metastore.View) {
 	var partitions []placement.Partition
 	queueNodes := map[string]bool{}
 	for _, partition := range view.Partitions {
-		if partition.State != metastore.PartitionActive || partition.Kind == metastore.PartitionClaims {
+		if partition.State != clusterview.PartitionActive || partition.Kind == clusterview.PartitionClaims {
 			continue
 		}
 		partitions = append(partitions, placement.Partition{
@@ -46,7 +46,7 @@ func (a *API) ApplyView(view *metastore.View) {
 			Leader:      partition.Members[0],
 			Writer:      partition.Owner,
 			ReplicaSet:  slices.Min(partition.Members[:]),
-			IsOverflow:  partition.Kind == metastore.PartitionOverflow,
+			IsOverflow:  partition.Kind == clusterview.PartitionOverflow,
 			ReservedFor: partition.ReservedFor,
 		})
 		for _, member := range partition.Members {
@@ -67,8 +67,8 @@ func (a *API) ApplyView(view *metastore.View) {
 }
 
 // listQuotaPeers returns the available gateways. If there is none, it returns those that may be serving without a lease.
-func listQuotaPeers(gateways []metastore.Node) []quota.Peer {
-	hasAvailableGateway := slices.ContainsFunc(gateways, metastore.Node.IsAvailable)
+func listQuotaPeers(gateways []clusterview.Node) []quota.Peer {
+	hasAvailableGateway := slices.ContainsFunc(gateways, clusterview.Node.IsAvailable)
 	var peers []quota.Peer
 	for _, gateway := range gateways {
 		isLeaving := gateway.IsDraining || gateway.IsStopping || gateway.IsStopped

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -59,7 +59,7 @@ func (t *Table[State]) List() map[tenant.Ref]*State {
 }
 
 // RemoveDeleted removes the tenants that view has deleted. It does nothing if there was no deletion since the last call.
-func (t *Table[State]) RemoveDeleted(view *metastore.View) {
+func (t *Table[State]) RemoveDeleted(view *clusterview.View) {
 	if t.deletionsRevision.Swap(view.DeletionsRevision) == view.DeletionsRevision {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
@@ -45,7 +46,7 @@ func (d *Dashboards) ServeList(w http.ResponseWriter, r *http.Request, caller au
 	defer cancel()
 	_, err := d.store.ReadRevision(ctx)
 	list, readDashboards := api.DashboardList{}, d.store.ListDashboards
-	if errors.Is(err, metastore.ErrUnavailable) {
+	if errors.Is(err, metaapi.ErrUnavailable) {
 		list.Stale, readDashboards = true, d.store.ListDashboardsStale
 	}
 	var stored []metastore.Dashboard
@@ -73,7 +74,7 @@ func (d *Dashboards) ServeGet(w http.ResponseWriter, r *http.Request, caller aut
 	ctx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
 	defer cancel()
 	stored, err := d.store.GetDashboard(ctx, caller.Ref(), id)
-	if errors.Is(err, metastore.ErrUnavailable) {
+	if errors.Is(err, metaapi.ErrUnavailable) {
 		ctx, cancel := context.WithTimeout(r.Context(), staleReadTimeout)
 		defer cancel()
 		stored, err = d.store.GetDashboardStale(ctx, caller.Ref(), id)

@@ -18,7 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -61,8 +61,8 @@ func newQueryFixture(t *testing.T) *queryFixture {
 	return f
 }
 
-func (f *queryFixture) getStream(table tenant.Table) metastore.Stream {
-	return metastore.Stream{Tenant: f.owner.Ref(), Table: table}
+func (f *queryFixture) getStream(table tenant.Table) packmeta.Stream {
+	return packmeta.Stream{Tenant: f.owner.Ref(), Table: table}
 }
 
 // commit adds count events with sequence numbers from first, which all have the same time, and returns those numbers.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -20,16 +20,16 @@ const workerCount = 2 * routing.MinShardSize
 
 // routeToWorkers gives f workers of the previous release, except for the one at upgradedIndex. checkRequest sees each call.
 func (f *queryFixture) routeToWorkers(upgradedIndex int, checkRequest func(routing.Node, *queryclient.Request)) {
-	nodes := make([]metastore.Node, workerCount)
+	nodes := make([]clusterview.Node, workerCount)
 	for index := range nodes {
-		nodes[index] = metastore.Node{Name: fmt.Sprint("worker-", index), Role: routing.Role, IsLive: true, MaxClusterVersion: release.ClusterVersion3 - 1}
+		nodes[index] = clusterview.Node{Name: fmt.Sprint("worker-", index), Role: routing.Role, IsLive: true, MaxClusterVersion: release.ClusterVersion3 - 1}
 		if index == upgradedIndex {
 			nodes[index].MaxClusterVersion = release.ClusterVersion3
 		}
 	}
-	view, engine := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes}), f.queries.querier
+	view, engine := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: nodes}), f.queries.querier
 	f.queries.querier = &queryclient.Client{
-		Router: routing.NewRouter(func() *metastore.View { return view }, func(context.Context, routing.Node) error { return nil }),
+		Router: routing.NewRouter(func() *clusterview.View { return view }, func(context.Context, routing.Node) error { return nil }),
 		SendQuery: func(ctx context.Context, node routing.Node, request *queryclient.Request) (*queryclient.Response, error) {
 			checkRequest(node, request)
 			return engine.Query(ctx, request)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -174,9 +174,9 @@ func TestStoredClaimsWithoutChargesLowerTheSharesButAFullDiskDoesNot(t *testing.
 	require.Equal(t, testCapacity/4/testTenantCount, g.fillShare(0, dedupclient.KindEventID))
 }
 
-type fixedViews struct{ view *metastore.View }
+type fixedViews struct{ view *clusterview.View }
 
-func (v fixedViews) GetView() *metastore.View { return v.view }
+func (v fixedViews) GetView() *clusterview.View { return v.view }
 
 func TestUnansweredChargesDoNotAccumulateDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
@@ -187,7 +187,7 @@ func TestUnansweredChargesDoNotAccumulateDuringAnUpgrade(t *testing.T) {
 	}{{release.ClusterVersion3 - 1, 10, true}, {release.ClusterVersion3 - 1, 60, false}, {release.ClusterVersion3, 10, false}} {
 		g := newUnsyncedGateway(1)
 		g.applyMeasurement(testCapacity, test.usedPercent)
-		syncer := Syncer{Ledger: &g.Ledger, Views: fixedViews{metastore.NewView(metastore.ViewContents{ClusterVersion: test.clusterVersion})}}
+		syncer := Syncer{Ledger: &g.Ledger, Views: fixedViews{clusterview.NewView(clusterview.ViewContents{ClusterVersion: test.clusterVersion})}}
 		syncer.sendCharges(t.Context())
 		require.Positive(t, g.fillShare(0, dedupclient.KindEventID))
 		syncer.sendCharges(t.Context())
@@ -197,7 +197,7 @@ func TestUnansweredChargesDoNotAccumulateDuringAnUpgrade(t *testing.T) {
 
 func TestCapacityIsThatOfTheNodeWithTheMostPartitions(t *testing.T) {
 	t.Parallel()
-	partitions := []metastore.Partition{{Members: [3]string{"a", "b", "c"}}, {Members: [3]string{"d", "e", "f"}}}
+	partitions := []clusterview.Partition{{Members: [3]string{"a", "b", "c"}}, {Members: [3]string{"d", "e", "f"}}}
 	require.EqualValues(t, 2000, computeCapacity(partitions, 1000*dedupclient.ClaimSize))
-	require.EqualValues(t, 1500, computeCapacity(append(partitions, metastore.Partition{Members: [3]string{"a", "g", "h"}}), 1000*dedupclient.ClaimSize))
+	require.EqualValues(t, 1500, computeCapacity(append(partitions, clusterview.Partition{Members: [3]string{"a", "g", "h"}}), 1000*dedupclient.ClaimSize))
 }

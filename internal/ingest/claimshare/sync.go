@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -26,7 +26,7 @@ const (
 // Syncer keeps a gateway's Ledger current.
 type Syncer struct {
 	Ledger *Ledger
-	Views  metastore.ViewSource
+	Views  clusterview.ViewSource
 	Queue  queue.Client
 	RPC    *rpc.Client
 	// GatewayRole is the role of the nodes that admit requests.
@@ -56,7 +56,7 @@ func (s *Syncer) Run(ctx context.Context) {
 // sendCharges logs the next batch, which may be empty, at the first deduplicator that answers.
 func (s *Syncer) sendCharges(ctx context.Context) {
 	view := s.Views.GetView()
-	s.Ledger.setCounts(view.GetTenantCount(), len(slices.DeleteFunc(view.ListNodes(s.GatewayRole), func(n metastore.Node) bool { return !n.IsLive })))
+	s.Ledger.setCounts(view.GetTenantCount(), len(slices.DeleteFunc(view.ListNodes(s.GatewayRole), func(n clusterview.Node) bool { return !n.IsLive })))
 	request := &dedupclient.ChargeRequest{Charges: dedupclient.EncodeClaims(s.Ledger.prepareBatch())}
 	for _, replica := range dedupclient.SelectReplicas(view, dedupclient.ChargeShard) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -77,8 +77,8 @@ func (s *Syncer) sendCharges(ctx context.Context) {
 
 // measureClaimsWALs reports whether any claims partition has answered.
 func (s *Syncer) measureClaimsWALs(ctx context.Context) bool {
-	partitions := slices.DeleteFunc(slices.Clone(s.Views.GetView().Partitions), func(partition metastore.Partition) bool {
-		return partition.Kind != metastore.PartitionClaims || partition.State != metastore.PartitionActive
+	partitions := slices.DeleteFunc(slices.Clone(s.Views.GetView().Partitions), func(partition clusterview.Partition) bool {
+		return partition.Kind != clusterview.PartitionClaims || partition.State != clusterview.PartitionActive
 	})
 	var minBudgetBytes, maxUsedPercent int64
 	for _, backlog := range s.fetchBacklogs(ctx, partitions) {
@@ -93,7 +93,7 @@ func (s *Syncer) measureClaimsWALs(ctx context.Context) bool {
 }
 
 // fetchBacklogs returns one element for each of partitions, which is zero if the partition does not answer.
-func (s *Syncer) fetchBacklogs(ctx context.Context, partitions []metastore.Partition) []queue.Backlog {
+func (s *Syncer) fetchBacklogs(ctx context.Context, partitions []clusterview.Partition) []queue.Backlog {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	backlogs := make([]queue.Backlog, len(partitions))
@@ -111,7 +111,7 @@ func (s *Syncer) fetchBacklogs(ctx context.Context, partitions []metastore.Parti
 
 // computeCapacity returns the number of claims that fills budgetBytes on the node with the most of partitions. Claims are
 // distributed uniformly over the partitions.
-func computeCapacity(partitions []metastore.Partition, budgetBytes int64) int64 {
+func computeCapacity(partitions []clusterview.Partition, budgetBytes int64) int64 {
 	var maxReplicaCount int64
 	replicaCounts := map[string]int64{}
 	for _, partition := range partitions {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
@@ -17,7 +17,7 @@ func TestLossOfClaimsIsRecordedBeforeTheLogIsReadToItsEnd(t *testing.T) {
 	ctx, store := t.Context(), metastoretest.Start(t)
 	leadership, err := store.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
+	created, err := leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	partition, log := created[0].ID, &CheckedLog{Client: queuetest.New(), Store: store.PartitionStore}
 	hasLossAfterRead := func() bool {
@@ -30,7 +30,7 @@ func TestLossOfClaimsIsRecordedBeforeTheLogIsReadToItsEnd(t *testing.T) {
 	_, err = log.Append(ctx, partition, "", []byte("claim"))
 	require.NoError(t, err)
 	end := queue.Position{}.Advance([]byte("claim"))
-	require.NoError(t, leadership.RaiseConfirmedPosition(ctx, partition, metastore.Position(end)))
+	require.NoError(t, leadership.RaiseConfirmedPosition(ctx, partition, clusterview.Position(end)))
 	require.False(t, hasLossAfterRead())
 
 	log.Client = queuetest.New()

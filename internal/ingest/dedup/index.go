@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -127,13 +127,13 @@ func (x *index) findWinners(claims, winners []dedupclient.Claim, pending []int, 
 }
 
 // getEnds returns the position after the last indexed record of each log partition.
-func (x *index) getEnds() map[uint32]metastore.Position {
+func (x *index) getEnds() map[uint32]clusterview.Position {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	ends := map[uint32]metastore.Position{}
+	ends := map[uint32]clusterview.Position{}
 	for _, t := range x.tables {
 		if t.End.Offset > ends[t.LogPartition].Offset {
-			ends[t.LogPartition] = metastore.Position(t.End)
+			ends[t.LogPartition] = clusterview.Position(t.End)
 		}
 	}
 	return ends

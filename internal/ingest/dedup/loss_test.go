@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -35,8 +37,8 @@ func newLossFixture(t *testing.T) *lossFixture {
 	store, n := metastoretest.Start(t), nodetest.Start(t, dedupclient.Role, "deduplicator-0")
 	leadership, err := store.Campaign(t.Context(), "catalog-0")
 	require.NoError(t, err)
-	data := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive}
-	_, err = leadership.CreatePartitions(t.Context(), data, data, data, metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
+	data := clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive}
+	_, err = leadership.CreatePartitions(t.Context(), data, data, data, clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	f := &lossFixture{t: t, store: store.PartitionStore, views: store.WatchView(""), records: queuetest.New()}
 	f.client = dedupclient.CheckedClaimer{Claimer: dedupclient.NewClient(n.RPC, &f.clientViews, f.store), Views: &f.clientViews, Store: f.store, Queue: f.records}
@@ -64,7 +66,7 @@ func (f *lossFixture) appendCopy(partition uint32) dedupclient.Location {
 // prepareCopy reads the copy's partition from its start, in the epoch that the client's view has.
 func (f *lossFixture) prepareCopy(location dedupclient.Location) (context.Context, error) {
 	partition, _ := f.clientViews.GetView().GetPartition(location.Partition)
-	next := metastore.Position(f.records.ListRecords(partition.ID)[location.Offset].Next)
+	next := clusterview.Position(f.records.ListRecords(partition.ID)[location.Offset].Next)
 	ctx := dedupclient.WithEpochs(f.t.Context(), map[uint32]uint64{partition.ID: partition.Epoch})
 	return ctx, dedupclient.PrepareClaims(ctx, f.store, f.records, []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: next}})
 }
@@ -123,8 +125,8 @@ func TestResentCopyWinsAfterTheSameBackupIsRestoredTwice(t *testing.T) {
 	original, resent := f.appendCopy(secondPartition), f.appendCopy(firstPartition)
 	require.Equal(t, original, f.claimCopy(original))
 	firstRestore := f.clientViews.GetView().GetContents()
-	firstRestore.Losses = []metastore.Loss{{Partition: secondPartition, EndOffset: 1, IsSkipped: true}}
-	f.clientViews.Store(metastore.NewView(firstRestore))
+	firstRestore.Losses = []clusterview.Loss{{Partition: secondPartition, EndOffset: 1, IsSkipped: true}}
+	f.clientViews.Store(clusterview.NewView(firstRestore))
 	ctx, err := f.prepareCopy(resent)
 	require.NoError(t, err)
 	winners, err := f.client.Claim(ctx, buildClaims(resent))
@@ -132,7 +134,7 @@ func TestResentCopyWinsAfterTheSameBackupIsRestoredTwice(t *testing.T) {
 	require.Equal(t, resent, winners[0])
 
 	for _, partition := range []uint32{firstPartition, secondPartition} {
-		require.NoError(t, f.store.RecordLoss(t.Context(), metastore.Loss{Partition: partition, EndOffset: 1, IsSkipped: true}))
+		require.NoError(t, f.store.RecordLoss(t.Context(), clusterview.Loss{Partition: partition, EndOffset: 1, IsSkipped: true}))
 	}
 	expected := f.appendCopy(thirdPartition)
 	require.Equal(t, expected, f.claimCopy(expected))
@@ -168,6 +170,6 @@ func TestStaleWritersCannotUseOrRenewALostClaim(t *testing.T) {
 
 	f.refreshView(t)
 	_, err = f.client.Claim(lostContext, buildClaims(lost))
-	require.ErrorIs(t, err, metastore.ErrFenced)
+	require.ErrorIs(t, err, metaapi.ErrFenced)
 	require.Equal(t, resent, f.claimCopy(resent))
 }

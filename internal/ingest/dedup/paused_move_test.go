@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -47,7 +47,7 @@ func TestPausedControllerExtendsTheWindowAndChangesNoWinner(t *testing.T) {
 			Queue: pausedQueue{log, resumed}, Expiry: termSchedule{shardLog: log}, Store: controllerTerm{log: log}, IsStalled: func(uint32) bool { return false },
 		}
 		go func() {
-			assert.ErrorIs(t, paused.MoveClaims(t.Context(), log.GetView().Partitions), metastore.ErrFenced)
+			assert.ErrorIs(t, paused.MoveClaims(t.Context(), log.GetView().Partitions), metaapi.ErrFenced)
 		}()
 		time.Sleep(time.Minute)
 		log.electController(t.Context())

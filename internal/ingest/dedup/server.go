@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -34,7 +35,7 @@ const unloadDelay = 5 * time.Minute
 type Server struct {
 	node      *node.Node
 	queue     queue.Client
-	views     metastore.ViewSource
+	views     clusterview.ViewSource
 	group     sync.WaitGroup
 	startTime time.Time
 	lossCount prometheus.Counter
@@ -52,7 +53,7 @@ type loadedShard struct {
 }
 
 // NewServer returns the server of the deduplicator n.
-func NewServer(n *node.Node, views metastore.ViewSource, client queue.Client) *Server {
+func NewServer(n *node.Node, views clusterview.ViewSource, client queue.Client) *Server {
 	return &Server{node: n, queue: client, views: views, startTime: time.Now(), shards: map[int]*loadedShard{}}
 }
 
@@ -124,9 +125,9 @@ func (s *Server) prepareCall(ctx context.Context, number int, record []byte) (*s
 	return target, claims, nil
 }
 
-func (s *Server) listOwnShards(view *metastore.View) (numbers []int) {
+func (s *Server) listOwnShards(view *clusterview.View) (numbers []int) {
 	for number := range dedupclient.CountShards(view) {
-		if slices.ContainsFunc(dedupclient.SelectReplicas(view, number), func(replica metastore.Node) bool { return replica.Name == s.node.Name }) {
+		if slices.ContainsFunc(dedupclient.SelectReplicas(view, number), func(replica clusterview.Node) bool { return replica.Name == s.node.Name }) {
 			numbers = append(numbers, number)
 		}
 	}

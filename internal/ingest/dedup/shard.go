@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -35,7 +36,7 @@ const (
 type shard struct {
 	number int
 	queue  queue.Client
-	views  metastore.ViewSource
+	views  clusterview.ViewSource
 	logger *slog.Logger
 	index  index
 	// onClaimsLost is called when the log no longer has claims that were applied, as after a rollback of the queue's disks.
@@ -63,7 +64,7 @@ type load struct {
 	cancel context.CancelCauseFunc
 }
 
-func newShard(number int, client queue.Client, views metastore.ViewSource, spillDirectory string, logger *slog.Logger) *shard {
+func newShard(number int, client queue.Client, views clusterview.ViewSource, spillDirectory string, logger *slog.Logger) *shard {
 	return &shard{
 		number: number, queue: client, views: views, logger: logger.With("shard", number),
 		index: index{spillDirectory: spillDirectory}, advanced: make(chan struct{}), onClaimsLost: func() {},
@@ -266,8 +267,8 @@ func (s *shard) applyLog(ctx context.Context, current *load) (err error) {
 // One that is being created counts as not found, because the controller may delete it without a copy.
 func (s *shard) findSuccessor(previous uint32) (uint32, bool) {
 	for _, partition := range s.views.GetView().Partitions {
-		if partition.Kind == metastore.PartitionClaims && partition.ClaimShard == s.number && partition.ID > previous {
-			return partition.ID, partition.State != metastore.PartitionCreating
+		if partition.Kind == clusterview.PartitionClaims && partition.ClaimShard == s.number && partition.ID > previous {
+			return partition.ID, partition.State != clusterview.PartitionCreating
 		}
 	}
 	return 0, false

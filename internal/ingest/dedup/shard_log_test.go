@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -24,10 +26,10 @@ type shardLog struct {
 
 	mutex      sync.Mutex // guards the fields below
 	random     *rand.Rand
-	partitions []metastore.Partition
+	partitions []clusterview.Partition
 	lastID     uint32
 	fence      uint32
-	confirmed  map[uint32]metastore.Position
+	confirmed  map[uint32]clusterview.Position
 	// stalledID is the last partition that the controllers take for stalled. Deduplicators can still use it, which is the worst case.
 	stalledID    uint32
 	term         int
@@ -36,7 +38,7 @@ type shardLog struct {
 }
 
 func newShardLog(seed uint64) *shardLog {
-	l := &shardLog{Queue: queuetest.New(), random: rand.New(rand.NewPCG(seed, 0)), confirmed: map[uint32]metastore.Position{}}
+	l := &shardLog{Queue: queuetest.New(), random: rand.New(rand.NewPCG(seed, 0)), confirmed: map[uint32]clusterview.Position{}}
 	l.addPartition(false)
 	return l
 }
@@ -57,25 +59,27 @@ func (l *shardLog) addPartition(isPreviousStalled bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index := range l.partitions {
-		l.partitions[index].State = metastore.PartitionDraining
+		l.partitions[index].State = clusterview.PartitionDraining
 	}
 	if l.stalledID = 0; isPreviousStalled {
 		l.stalledID = l.lastID
 	}
 	l.lastID++
-	l.partitions = append(l.partitions, metastore.Partition{ID: l.lastID, Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
-	l.confirmed[l.lastID] = metastore.Position{}
+	l.partitions = append(l.partitions, clusterview.Partition{ID: l.lastID, Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
+	l.confirmed[l.lastID] = clusterview.Position{}
 }
 
-func (l *shardLog) GetView() *metastore.View {
+func (l *shardLog) GetView() *clusterview.View {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return metastore.NewView(metastore.ViewContents{Partitions: l.partitions, NextPartitionID: l.lastID + 1, ClaimFences: map[int]uint32{0: l.fence}})
+	return clusterview.NewView(clusterview.ViewContents{Partitions: l.partitions, NextPartitionID: l.lastID + 1, ClaimFences: map[int]uint32{0: l.fence}})
 }
 
-type delayedViews struct{ atomic.Pointer[metastore.View] }
+type delayedViews struct {
+	atomic.Pointer[clusterview.View]
+}
 
-func (v *delayedViews) GetView() *metastore.View { return v.Load() }
+func (v *delayedViews) GetView() *clusterview.View { return v.Load() }
 
 // startReplica returns a replica whose view lags.
 func (l *shardLog) startReplica(t *testing.T) (*shard, context.CancelFunc) {
@@ -93,7 +97,7 @@ func (l *shardLog) startReplica(t *testing.T) (*shard, context.CancelFunc) {
 	return replica, cancel
 }
 
-func (l *shardLog) raisePositionLocked(partition uint32, position metastore.Position) {
+func (l *shardLog) raisePositionLocked(partition uint32, position clusterview.Position) {
 	if confirmed, exists := l.confirmed[partition]; exists && position.Offset > confirmed.Offset {
 		l.confirmed[partition] = position
 	}
@@ -193,13 +197,13 @@ func (c controllerTerm) runFenced(write func()) error {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
 	if c.term != c.log.term {
-		return metastore.ErrFenced
+		return metaapi.ErrFenced
 	}
 	write()
 	return nil
 }
 
-func (c controllerTerm) GetConfirmedPosition(_ context.Context, partition uint32) (metastore.Position, error) {
+func (c controllerTerm) GetConfirmedPosition(_ context.Context, partition uint32) (clusterview.Position, error) {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
 	position, exists := c.log.confirmed[partition]
@@ -209,17 +213,17 @@ func (c controllerTerm) GetConfirmedPosition(_ context.Context, partition uint32
 	return position, nil
 }
 
-func (c controllerTerm) RaiseConfirmedPosition(_ context.Context, partition uint32, position metastore.Position) error {
+func (c controllerTerm) RaiseConfirmedPosition(_ context.Context, partition uint32, position clusterview.Position) error {
 	return c.runFenced(func() { c.log.raisePositionLocked(partition, position) })
 }
 
-func (c controllerTerm) AbandonClaims(_ context.Context, partition metastore.Partition) error {
+func (c controllerTerm) AbandonClaims(_ context.Context, partition clusterview.Partition) error {
 	return c.runFenced(func() { c.log.fence = max(c.log.fence, partition.ID) })
 }
 
-func (c controllerTerm) DeletePartition(_ context.Context, partition metastore.Partition) error {
+func (c controllerTerm) DeletePartition(_ context.Context, partition clusterview.Partition) error {
 	return c.runFenced(func() {
-		if index := slices.IndexFunc(c.log.partitions, func(p metastore.Partition) bool { return p.ID == partition.ID }); index >= 0 {
+		if index := slices.IndexFunc(c.log.partitions, func(p clusterview.Partition) bool { return p.ID == partition.ID }); index >= 0 {
 			c.log.partitions = slices.Delete(c.log.partitions, index, index+1)
 			delete(c.log.confirmed, partition.ID)
 			c.log.deletedCount++

@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -30,11 +30,11 @@ const backlogConcurrency = 256
 // Sources are the linearizable reads from which cuts are taken.
 type Sources struct {
 	Metastore interface {
-		ListPositions(ctx context.Context) (map[uint32]metastore.Position, int64, error)
+		ListPositions(ctx context.Context) (map[uint32]clusterview.Position, int64, error)
 	}
 	Views interface {
-		metastore.ViewSource
-		WaitForRevision(ctx context.Context, revision int64) (*metastore.View, error)
+		clusterview.ViewSource
+		WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error)
 	}
 	Queue interface {
 		GetBacklog(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error)
@@ -56,7 +56,7 @@ type cut struct {
 	startTime time.Time
 	// deletedBelow is such that a partition with a lower ID and no position was committed up to its seal, and deleted.
 	deletedBelow uint32
-	positions    map[uint32]metastore.Position
+	positions    map[uint32]clusterview.Position
 	// revision is the one at which positions were read.
 	revision int64
 	// sharedPrefixes, which apply to every tenant, and tenantPrefixes, which are sorted by tenantHash, cover the records that
@@ -81,7 +81,7 @@ func (s Sources) takeCut(ctx context.Context) (*cut, error) {
 }
 
 // readPrefixes sets the prefixes of c. REQUIRES: view has every change up to c.revision.
-func (s Sources) readPrefixes(ctx context.Context, c *cut, view *metastore.View) error {
+func (s Sources) readPrefixes(ctx context.Context, c *cut, view *clusterview.View) error {
 	// A partition that was deleted during the cut has commits that c.positions lacks, so only a later cut covers it.
 	deletedEnd := queue.Position{Offset: math.MaxUint64}
 	deleted := queue.Backlog{Status: queue.Status{Trimmed: deletedEnd, End: deletedEnd}}
@@ -99,7 +99,7 @@ func (s Sources) readPrefixes(ctx context.Context, c *cut, view *metastore.View)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(backlogConcurrency)
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims || partition.State == metastore.PartitionCreating {
+		if partition.Kind == clusterview.PartitionClaims || partition.State == clusterview.PartitionCreating {
 			continue
 		}
 		group.Go(func() error {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 const (
@@ -23,7 +23,7 @@ type history []*cut
 
 // addCut returns a history that ends with next. It keeps old cuts at distances that are proportional to their age.
 func (h history) addCut(next *cut) history {
-	if len(h) > 0 && metastore.IsRestoredBetween(h[len(h)-1].revision, next.revision) {
+	if len(h) > 0 && clusterview.IsRestoredBetween(h[len(h)-1].revision, next.revision) {
 		h = nil
 	}
 	for len(h) > 0 && next.startTime.Sub(h[0].startTime) > maxCutAge {

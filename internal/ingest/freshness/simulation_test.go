@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -75,28 +75,28 @@ func (m *model) commitRecords(partition int) {
 	}
 }
 
-func (m *model) ListPositions(context.Context) (map[uint32]metastore.Position, int64, error) {
+func (m *model) ListPositions(context.Context) (map[uint32]clusterview.Position, int64, error) {
 	m.beforeRead()
-	positions := map[uint32]metastore.Position{}
+	positions := map[uint32]clusterview.Position{}
 	for id, p := range m.partitions {
 		if !p.isDeleted {
-			positions[uint32(id)] = metastore.Position{Offset: uint64(p.committedCount)}
+			positions[uint32(id)] = clusterview.Position{Offset: uint64(p.committedCount)}
 		}
 	}
 	return positions, m.revision, nil
 }
 
-func (m *model) GetView() *metastore.View {
-	contents := metastore.ViewContents{NextPartitionID: uint32(len(m.partitions))}
+func (m *model) GetView() *clusterview.View {
+	contents := clusterview.ViewContents{NextPartitionID: uint32(len(m.partitions))}
 	for id, p := range m.partitions {
 		if !p.isDeleted {
-			contents.Partitions = append(contents.Partitions, metastore.Partition{ID: uint32(id), Kind: metastore.PartitionShared, State: metastore.PartitionActive})
+			contents.Partitions = append(contents.Partitions, clusterview.Partition{ID: uint32(id), Kind: clusterview.PartitionShared, State: clusterview.PartitionActive})
 		}
 	}
-	return metastore.NewView(contents)
+	return clusterview.NewView(contents)
 }
 
-func (m *model) WaitForRevision(context.Context, int64) (*metastore.View, error) {
+func (m *model) WaitForRevision(context.Context, int64) (*clusterview.View, error) {
 	m.beforeRead()
 	return m.GetView(), nil
 }

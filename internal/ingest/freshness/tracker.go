@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -83,7 +83,7 @@ func (t *Tracker) GetLag(tenantID string, snapshot int64) (lag time.Duration, is
 		cuts = cuts[:len(cuts)-1]
 	}
 	complete := cuts.findCompleteCut(newTenantSelector(tenantID))
-	if complete == nil || metastore.IsRestoredBetween(complete.revision, snapshot) {
+	if complete == nil || clusterview.IsRestoredBetween(complete.revision, snapshot) {
 		return 0, false
 	}
 	return clock.GetMaxElapsedTime(complete.startTime), true
@@ -96,7 +96,7 @@ func (t *Tracker) WaitForTenant(ctx context.Context, tenantID string) (snapshot 
 	for {
 		state := t.state.Load()
 		if complete := state.history.findCompleteCut(selectPrefixes); complete != nil && complete.startTime.After(start) {
-			if snapshot = state.history[len(state.history)-1].snapshot; !metastore.IsRestoredBetween(complete.revision, snapshot) {
+			if snapshot = state.history[len(state.history)-1].snapshot; !clusterview.IsRestoredBetween(complete.revision, snapshot) {
 				return snapshot, nil
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 )
 
 func (m *model) newTracker() *Tracker {
@@ -71,7 +71,7 @@ func TestLagFollowsOnlyTheTenantsOwnBacklog(t *testing.T) {
 		require.Zero(t, lag)
 		lag, _ = tracker.GetLag("stalled", m.revision-1)
 		require.GreaterOrEqual(t, lag, time.Hour, "an older snapshot lacks the commit")
-		_, isKnown = tracker.GetLag("stalled", m.revision+metastore.RestoreRevisionBump)
+		_, isKnown = tracker.GetLag("stalled", m.revision+clusterview.RestoreRevisionBump)
 		require.False(t, isKnown, "a restore can undo commits")
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
@@ -116,10 +116,10 @@ func TestUploaderFallsBackInTimeAndProbesAFrozenStore(t *testing.T) {
 	})
 }
 
-type viewSource struct{ nodes []metastore.Node }
+type viewSource struct{ nodes []clusterview.Node }
 
-func (s *viewSource) GetView() *metastore.View {
-	return metastore.NewView(metastore.ViewContents{Nodes: s.nodes})
+func (s *viewSource) GetView() *clusterview.View {
+	return clusterview.NewView(clusterview.ViewContents{Nodes: s.nodes})
 }
 
 // fixture has four records of one object in two partitions, and two resolvers in each of two zones.
@@ -142,7 +142,7 @@ func newFixture(t *testing.T, endpointCount int, age time.Duration, cacheBytes i
 	for index, zone := range []string{"a", "a", "b", "b"} {
 		n := nodetest.Start(t, "writer", fmt.Sprint("writer-", index))
 		n.Zone = zone
-		views.nodes = append(views.nodes, metastore.Node{Name: n.Name, Role: n.Role, Zone: zone, URL: n.URL, IsLive: true})
+		views.nodes = append(views.nodes, clusterview.Node{Name: n.Name, Role: n.Role, Zone: zone, URL: n.URL, IsLive: true})
 		f.resolvers = append(f.resolvers, NewResolver(n, records, store, views, time.Hour, cacheBytes))
 	}
 	return f

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -28,7 +28,7 @@ const (
 type Resolver struct {
 	queue.Client
 	node  *node.Node
-	views metastore.ViewSource
+	views clusterview.ViewSource
 	cache *cache
 
 	cachedRecords, uncachedRecords prometheus.Counter
@@ -36,7 +36,7 @@ type Resolver struct {
 
 // NewResolver returns a resolver that shares a cache with those of the other nodes of n's role and zone, and adds its part of
 // cacheBytes to n.Mux. readInterval is the longest time between two reads of a partition.
-func NewResolver(n *node.Node, client queue.Client, store *objstore.Store, views metastore.ViewSource, readInterval time.Duration, cacheBytes int64) *Resolver {
+func NewResolver(n *node.Node, client queue.Client, store *objstore.Store, views clusterview.ViewSource, readInterval time.Duration, cacheBytes int64) *Resolver {
 	records := promauto.With(n.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "zorvane_writer_payload_records_total", Help: "Pointers that were read, by the source of their record.",
 	}, []string{"source"})
@@ -89,7 +89,7 @@ func (r *Resolver) Read(ctx context.Context, request queue.ReadRequest) (queue.R
 
 // readFromCaches omits an object that has no other reader: one of a single record, or of a partition that lags.
 func (r *Resolver) readFromCaches(ctx context.Context, reads []*pendingRead) {
-	peers := slices.DeleteFunc(r.views.GetView().ListNodes(r.node.Role), func(peer metastore.Node) bool {
+	peers := slices.DeleteFunc(r.views.GetView().ListNodes(r.node.Role), func(peer clusterview.Node) bool {
 		return peer.Zone != r.node.Zone || !peer.IsAvailable()
 	})
 	readsByURL, minUploadTime := map[string][]*pendingRead{}, clock.Now().Add(-r.cache.lifetime).UnixMilli()

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -32,14 +32,14 @@ type pipelineRun struct {
 
 // getAssignments divides the partitions of the writer called name among pipelines. An overflow partition has its own, so
 // that neither its backlog nor its creation delays the packs of other tenants.
-func getAssignments(view *metastore.View, name string) (assignments map[pipelineID]assignment, partitionCount int) {
+func getAssignments(view *clusterview.View, name string) (assignments map[pipelineID]assignment, partitionCount int) {
 	assignments = map[pipelineID]assignment{}
 	for _, partition := range view.Partitions {
 		if partition.Owner != name {
 			continue
 		}
 		var id pipelineID
-		if partition.Kind == metastore.PartitionOverflow {
+		if partition.Kind == clusterview.PartitionOverflow {
 			id = pipelineID{isOverflow: true, partition: partition.ID}
 		}
 		if _, exists := assignments[id]; !exists {

@@ -19,7 +19,9 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -38,8 +40,8 @@ type cluster struct {
 	t            *testing.T
 	dependencies Dependencies
 	claimer      *memoryClaimer
-	partitions   []metastore.Partition
-	stream       metastore.Stream
+	partitions   []clusterview.Partition
+	stream       packmeta.Stream
 	stopCatalog  func()
 	// readErrors maps the name of an object to a function that returns the result of its reads.
 	readErrors sync.Map
@@ -53,9 +55,9 @@ func startCluster(t *testing.T) *cluster {
 	}
 	c.runAsController(func(leadership *metastore.Leadership) (err error) {
 		c.partitions, err = leadership.CreatePartitions(t.Context(),
-			metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: "writer-0"},
-			metastore.Partition{Kind: metastore.PartitionOverflow, State: metastore.PartitionActive, Owner: "writer-0"},
-			metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: "writer-1"})
+			clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive, Owner: "writer-0"},
+			clusterview.Partition{Kind: clusterview.PartitionOverflow, State: clusterview.PartitionActive, Owner: "writer-0"},
+			clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive, Owner: "writer-1"})
 		return err
 	})
 	for _, backend := range c.Backends {
@@ -103,7 +105,7 @@ func (c *cluster) expireClaims(expiredUntil time.Time) {
 
 func (c *cluster) loseClaims() {
 	c.claimer.winners.Clear()
-	require.NoError(c.t, c.Metastore.RecordLoss(c.t.Context(), metastore.Loss{Partition: 99, IsClaims: true, Time: time.Now()}))
+	require.NoError(c.t, c.Metastore.RecordLoss(c.t.Context(), clusterview.Loss{Partition: 99, IsClaims: true, Time: time.Now()}))
 }
 
 // request is one attempt of a request. Each of ids is an event with that value in the field "id".
@@ -116,7 +118,7 @@ type request struct {
 }
 
 // encodeRequest returns the record that a gateway appends. Zero times of the attempt stand for now.
-func (c *cluster) encodeRequest(stream metastore.Stream, r request) []byte {
+func (c *cluster) encodeRequest(stream packmeta.Stream, r request) []byte {
 	if r.receiptTime.IsZero() {
 		r.receiptTime = time.Now()
 	}
@@ -193,7 +195,7 @@ func (c *cluster) uploadRequest(r request) ([]byte, *payload.Pointer) {
 func (c *cluster) appendClaimedPointer(r request) *payload.Pointer {
 	data, pointer := c.uploadRequest(r)
 	location, partition := c.appendRecord(otherPartition, pointer.Encode()), c.partitions[otherPartition]
-	next := metastore.Position(c.Queue.ListRecords(partition.ID)[location.Offset].Next)
+	next := clusterview.Position(c.Queue.ListRecords(partition.ID)[location.Offset].Next)
 	require.NoError(c.t, dedupclient.PrepareClaims(c.t.Context(), c.Metastore.PartitionStore, c.Queue, []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: next}}))
 	_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: partition.ID, QueueOffset: location.Offset, Data: data})
 	if !errors.Is(err, errClaimDeferred) && !errors.Is(err, payload.ErrWinnerUnreadable) {

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -20,14 +21,14 @@ func TestCycleFitsOneCommitIfEveryRecordIsQuarantined(t *testing.T) {
 	for partition := uint32(1); partition <= 3; partition++ {
 		source.cursors = append(source.cursors, &cursor{partition: partition, buffered: slices.Repeat([]queue.Record{small}, expectedCounts[partition])})
 	}
-	largest := metastore.QuarantinedRecord{
+	largest := packmeta.QuarantinedRecord{
 		Tenant: tenant.Ref{ID: strings.Repeat("a", 63), Incarnation: math.MaxInt64}, Partition: math.MaxUint32, QueueOffset: math.MaxInt64,
 		Offset: cycleBytes, Size: maxQuantum, Reason: strings.Repeat("a", maxReasonBytes),
 	}
 	actualCounts := map[uint32]int{}
 	for next := source.takeCycle(maxExpansion * maxQuantum); len(next.records) > 0; next = source.takeCycle(maxExpansion * maxQuantum) {
-		entry := metastore.EncodePack(&metastore.Pack{Quarantined: slices.Repeat([]metastore.QuarantinedRecord{largest}, len(next.records))})
-		require.Less(t, len(entry), metastore.MaxRequestBytes)
+		entry := packmeta.EncodePack(&packmeta.Pack{Quarantined: slices.Repeat([]packmeta.QuarantinedRecord{largest}, len(next.records))})
+		require.Less(t, len(entry), metaapi.MaxRequestBytes)
 		for _, r := range next.records {
 			actualCounts[r.location.Partition]++
 		}

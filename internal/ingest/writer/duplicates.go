@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -21,13 +21,13 @@ func (c duplicateCounts) Add(owner tenant.Ref, count writerclient.DuplicateCount
 
 // duplicateCounter counts suppressed copies by tenant. It is safe for concurrent use.
 type duplicateCounter struct {
-	views  metastore.ViewSource
+	views  clusterview.ViewSource
 	mutex  sync.Mutex
 	counts duplicateCounts
 }
 
 // newDuplicateCounter returns a counter that serves CountDuplicates on mux.
-func newDuplicateCounter(mux *http.ServeMux, views metastore.ViewSource) *duplicateCounter {
+func newDuplicateCounter(mux *http.ServeMux, views clusterview.ViewSource) *duplicateCounter {
 	c := &duplicateCounter{views: views, counts: duplicateCounts{}}
 	writerclient.CountDuplicates.Handle(mux, c.serveCounts)
 	return c

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -45,7 +45,7 @@ type segmentTask struct {
 	records []record
 	worker  *segmentEncoder
 	// segments have offsets in worker.output. There are several if a record had to be isolated.
-	segments []metastore.Segment
+	segments []packmeta.Segment
 }
 
 func newPackEncoder(isCompressed bool) *packEncoder {
@@ -77,8 +77,8 @@ func (e *packEncoder) releaseBuffer(buffer []byte) {
 	}
 }
 
-func (r *record) getStream() metastore.Stream {
-	return metastore.Stream{Tenant: r.Tenant, Table: r.Table}
+func (r *record) getStream() packmeta.Stream {
+	return packmeta.Stream{Tenant: r.Tenant, Table: r.Table}
 }
 
 // hasOversizedRecord reports whether a record expands past [batch.MaxTypicalBytes]. No worker keeps buffers for such a record.
@@ -88,7 +88,7 @@ func hasOversizedRecord(records []record) bool {
 
 // encodePack returns the entry and the bytes of a pack that holds every record,
 // encoded or quarantined. The entry is nil if there is nothing to store.
-func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
+func (e *packEncoder) encodePack(records []record) (*packmeta.Pack, []byte) {
 	tasks, payloadBytes := planSegments(records)
 	workers := e.workers[:min(len(e.workers), 1+payloadBytes/bytesPerWorker)]
 	var nextTask atomic.Int64
@@ -109,7 +109,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 	for _, task := range tasks {
 		for _, r := range task.records {
 			if r.err != nil {
-				pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
+				pack.Quarantined = append(pack.Quarantined, packmeta.QuarantinedRecord{
 					Tenant: r.Tenant, Partition: r.location.Partition, QueueOffset: r.location.Offset,
 					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: crc32c.Checksum(r.payload),
 					Reason: fmt.Sprintf("%.*s", maxReasonBytes, r.err.Error()),
@@ -126,9 +126,9 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 }
 
 // joinOutputs takes the outputs of workers, and returns the segments in the order of tasks.
-func (e *packEncoder) joinOutputs(workers []*segmentEncoder, tasks []segmentTask) (pack *metastore.Pack, data []byte) {
+func (e *packEncoder) joinOutputs(workers []*segmentEncoder, tasks []segmentTask) (pack *packmeta.Pack, data []byte) {
 	// A single worker has encoded the tasks in order, so its output needs no copy.
-	pack, data = &metastore.Pack{}, workers[0].output
+	pack, data = &packmeta.Pack{}, workers[0].output
 	if len(workers) > 1 {
 		size := 0
 		for _, worker := range workers {
@@ -158,8 +158,8 @@ func (e *packEncoder) joinOutputs(workers []*segmentEncoder, tasks []segmentTask
 
 // planSegments groups records by stream, in stream order and then in queue order.
 func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
-	recordsByStream := map[metastore.Stream][]record{}
-	var streams []metastore.Stream
+	recordsByStream := map[packmeta.Stream][]record{}
+	var streams []packmeta.Stream
 	for _, r := range records {
 		stream := r.getStream()
 		if recordsByStream[stream] == nil {
@@ -168,7 +168,7 @@ func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
 		recordsByStream[stream] = append(recordsByStream[stream], r)
 		payloadBytes += len(r.payload)
 	}
-	slices.SortFunc(streams, metastore.Stream.Compare)
+	slices.SortFunc(streams, packmeta.Stream.Compare)
 	for _, stream := range streams {
 		for rest := recordsByStream[stream]; len(rest) > 0; {
 			count, rowCount, bodyBytes := 0, 0, 0
@@ -184,7 +184,7 @@ func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
 
 // encodeOrIsolate appends segments that hold the records. After a failure it
 // bisects them, and sets the error of each record that fails alone.
-func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records []record) []metastore.Segment {
+func (e *segmentEncoder) encodeOrIsolate(segments []packmeta.Segment, records []record) []packmeta.Segment {
 	entries, err := e.encodeSegments(records)
 	switch {
 	case err == nil:
@@ -198,7 +198,7 @@ func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records [
 }
 
 // encodeSegments returns the segment of the rows, if there are any, and one for the request IDs whose rows were all dropped.
-func (e *segmentEncoder) encodeSegments(records []record) (entries []metastore.Segment, err error) {
+func (e *segmentEncoder) encodeSegments(records []record) (entries []packmeta.Segment, err error) {
 	defer func() {
 		cause := recover()
 		if cause != nil {
@@ -223,7 +223,7 @@ func (e *segmentEncoder) encodeSegments(records []record) (entries []metastore.S
 	}, &requestIDs)
 	offset := int64(len(e.output))
 	for _, info := range infos {
-		entries = append(entries, metastore.Segment{
+		entries = append(entries, packmeta.Segment{
 			Tenant: records[0].Tenant, Table: records[0].Table, Offset: offset, Size: info.Size,
 			Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime,
 		})

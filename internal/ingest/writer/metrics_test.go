@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -14,7 +15,7 @@ func TestFailedCommitIsNotCounted(t *testing.T) {
 	f := newFixture(t)
 	w := &writer{Dependencies: f.Dependencies, metrics: newMetrics(prometheus.NewRegistry())}
 	pack := &pendingPack{}
-	pack.commit.Advances = []metastore.Advance{{Partition: f.partitions[0].ID, Previous: metastore.Position{Offset: 1}, Next: metastore.Position{Offset: 2}}}
+	pack.commit.Advances = []metastore.Advance{{Partition: f.partitions[0].ID, Previous: clusterview.Position{Offset: 1}, Next: clusterview.Position{Offset: 2}}}
 	require.Error(t, w.commitPack(t.Context(), pack))
 
 	registry := prometheus.NewRegistry()

@@ -8,7 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -35,8 +39,8 @@ type pendingPack struct {
 // consume runs cycles over owned until readContext ends or a commit is rejected.
 // Packs that are already encoded continue until commitContext ends.
 func (w *writer) consume(readContext, commitContext context.Context, owned assignment) error {
-	positions := map[uint32]metastore.Position{}
-	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.epochs)), metastore.MaxTransactionOperations) {
+	positions := map[uint32]clusterview.Position{}
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.epochs)), metaapi.MaxTransactionOperations) {
 		loaded, err := w.Partitions.GetPositions(readContext, ids...)
 		if err != nil {
 			return err
@@ -141,7 +145,7 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 // commitPack repeats the commit while its outcome is unknown, and then trims the queue.
 func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	// A restore can lose a confirmation. It ends every upload lease, so the commit itself rejects a pack with an earlier one.
-	if lease := pack.commit.Lease; lease != nil && metastore.IsRestoredBetween(pack.commit.ClaimRevision, lease.ID) {
+	if lease := pack.commit.Lease; lease != nil && clusterview.IsRestoredBetween(pack.commit.ClaimRevision, lease.ID) {
 		return errRestoredSinceClaims
 	}
 	var rejection error
@@ -151,7 +155,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 		if err == nil {
 			w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		}
-		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
+		if errors.Is(err, metaapi.ErrUnavailable) || errors.Is(err, metaapi.ErrFull) {
 			return err
 		}
 		rejection = err
@@ -173,7 +177,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	return nil
 }
 
-func (w *writer) recordCommit(entry *metastore.Pack) {
+func (w *writer) recordCommit(entry *packmeta.Pack) {
 	w.metrics.bytes.Add(float64(entry.Size))
 	for index := range entry.Segments {
 		w.metrics.events.Add(float64(entry.Segments[index].RowCount))
@@ -188,7 +192,7 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 
 // trimPartitions makes one attempt to trim the records of a commit. The next commit, or the controller, repeats a trim that failed.
 func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advance) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), metastore.TrimTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery.TrimTimeout)
 	defer cancel()
 	if failpoint.Hit("writer/before-trim") != nil {
 		return
@@ -214,7 +218,7 @@ func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advanc
 
 // readLoggedPositions syncs the change log, and returns the positions that it has of the partitions in advances. A writer can outlive a
 // restore or a rollback that lost its commit. So a position counts only if one generation of the store has it before and after the sync.
-func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.Advance) (map[uint32]metastore.Position, error) {
+func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.Advance) (map[uint32]clusterview.Position, error) {
 	partitions := make([]uint32, len(advances))
 	for index, advance := range advances {
 		partitions[index] = advance.Partition
@@ -224,7 +228,7 @@ func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.A
 	if err == nil {
 		err = w.SyncChangeLog(ctx)
 	}
-	if err != nil || metastore.IsRestoredBetween(revision, w.Views.GetView().Revision) {
+	if err != nil || clusterview.IsRestoredBetween(revision, w.Views.GetView().Revision) {
 		return nil, err
 	}
 	positions, err := w.Partitions.GetPositions(ctx, partitions...)

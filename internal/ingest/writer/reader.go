@@ -9,6 +9,8 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -21,7 +23,7 @@ const (
 	minQuantum = 256 << 10
 	maxQuantum = 12 << 20
 	// maxCycleRecords keeps a commit within one request even if all of its records are quarantined. Each then takes under 512 bytes of the entry.
-	maxCycleRecords = metastore.MaxRequestBytes / 512
+	maxCycleRecords = metaapi.MaxRequestBytes / 512
 	// maxExpansion limits the [batch.Header.EstimateCost] of a quantum.
 	maxExpansion = 4
 	// A read that takes longer than readWait joins the next cycle.
@@ -97,9 +99,9 @@ type reader struct {
 	wasBacklogDeferred bool
 }
 
-func (w *writer) newReader(owned assignment, positions map[uint32]metastore.Position) *reader {
+func (w *writer) newReader(owned assignment, positions map[uint32]clusterview.Position) *reader {
 	writers := w.Views.GetView().ListNodes(writerclient.Role)
-	index := slices.IndexFunc(writers, func(n metastore.Node) bool { return n.Name == w.name })
+	index := slices.IndexFunc(writers, func(n clusterview.Node) bool { return n.Name == w.name })
 	r := &reader{
 		writer: w, outcomes: make(chan readOutcome, len(owned.epochs)),
 		origin: findLastTurn(time.Now(), w.FlushInterval, max(index, 0), max(len(writers), 1)),
@@ -335,7 +337,7 @@ func (c *cursor) takeRecords(target *cycle, maxCost, maxCount int) {
 		c.buffered = nil
 	}
 	target.advances = append(target.advances, metastore.Advance{
-		Partition: c.partition, Epoch: c.epoch, Previous: metastore.Position(previous), Next: metastore.Position(c.taken),
+		Partition: c.partition, Epoch: c.epoch, Previous: clusterview.Position(previous), Next: clusterview.Position(c.taken),
 		Generation: c.generation, IsGenerationStored: c.isGenerationStored,
 	})
 	c.isGenerationStored = true

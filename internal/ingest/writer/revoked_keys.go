@@ -6,17 +6,18 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // withholdRevokedRecords quarantines the records that a gateway without the metastore received after the revocation of their API key.
 // The clocks of two gateways decide that, so no record is dropped. A withheld record claims nothing, and so suppresses no retry
 // with a valid key.
 func (w *writer) withholdRevokedRecords(ctx context.Context, records []record) error {
-	recordsByKey := map[metastore.KeyRef][]*record{}
+	recordsByKey := map[tenant.KeyRef][]*record{}
 	for index := range records {
 		r := &records[index]
-		if key := (metastore.KeyRef{TenantID: r.Tenant.ID, KeyID: r.GetUnverifiedKeyID()}); key.KeyID != "" && r.err == nil {
+		if key := (tenant.KeyRef{TenantID: r.Tenant.ID, KeyID: r.GetUnverifiedKeyID()}); key.KeyID != "" && r.err == nil {
 			recordsByKey[key] = append(recordsByKey[key], r)
 		}
 	}
@@ -28,7 +29,7 @@ func (w *writer) withholdRevokedRecords(ctx context.Context, records []record) e
 		for key, revokedAt := range revocationTimes {
 			for _, r := range recordsByKey[key] {
 				if r.ReceiptTime > revokedAt.UnixNano() {
-					r.err = errors.New(metastore.FormatWithheldReason(key.KeyID))
+					r.err = errors.New(packmeta.FormatWithheldReason(key.KeyID))
 				}
 			}
 		}

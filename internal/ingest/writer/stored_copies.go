@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer/lookup"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -73,13 +74,13 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 }
 
 // planLookups returns a lookup for each stream that needs one. With ignoresClaims, every record does.
-func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims bool) map[metastore.Stream]*streamLookup {
+func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims bool) map[packmeta.Stream]*streamLookup {
 	// Any request or event can have a copy without a claim up to commonRevision. Up to ExpiryRevision, only an old request can.
 	commonRevision := horizon.LossRevision
 	if ignoresClaims {
 		commonRevision = math.MaxInt64
 	}
-	lookups := map[metastore.Stream]*streamLookup{}
+	lookups := map[packmeta.Stream]*streamLookup{}
 	for index := range records {
 		r := &records[index]
 		times, isIDStored := r.GetRequestTimes()

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/test/knownbugs"
 )
@@ -95,7 +97,7 @@ func TestRetryAtTheReusedOffsetOfItsStoredCopyIsStoredOnce(t *testing.T) {
 	c.commitRequests(sharedPartition, stored)
 	reused := dedupclient.Location{Partition: c.partitions[sharedPartition].ID, Offset: 1}
 	c.claimer.winners.Store(batch.GetRequestID(c.encodeRequest(c.stream, stored)), reused)
-	require.NoError(t, c.Metastore.RecordLoss(t.Context(), metastore.Loss{Partition: reused.Partition, StartOffset: 9, EndOffset: metastore.UnboundedOffset, Time: time.Now()}))
+	require.NoError(t, c.Metastore.RecordLoss(t.Context(), clusterview.Loss{Partition: reused.Partition, StartOffset: 9, EndOffset: clusterview.UnboundedOffset, Time: time.Now()}))
 	c.commitRequests(sharedPartition, stored)
 	c.requireIDs(0, 1)
 }
@@ -105,7 +107,7 @@ func TestPackThatWasClaimedBeforeALossIsNotCommitted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	partition := c.partitions[otherPartition]
-	commit := metastore.Commit{ClaimRevision: partition.Revision, Advances: []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position{Offset: 1}}}}
+	commit := metastore.Commit{ClaimRevision: partition.Revision, Advances: []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: clusterview.Position{Offset: 1}}}}
 	c.loseClaims()
 	_, err := c.Metastore.CommitPack(t.Context(), commit)
 	require.ErrorIs(t, err, metastore.ErrLossSinceClaims)
@@ -171,7 +173,7 @@ func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
 }
 
 // blockReads makes the reads of the first file of stream hang until the result is called.
-func (c *cluster) blockReads(stream metastore.Stream) (resume func()) {
+func (c *cluster) blockReads(stream packmeta.Stream) (resume func()) {
 	resumed := make(chan struct{})
 	c.readErrors.Store(c.ListFiles(stream)[0].Object, func(ctx context.Context) error {
 		select {
@@ -187,7 +189,7 @@ func TestDeferredRecordIsReplayedWhileTheReplayOfAnotherTenantHangs(t *testing.T
 	t.Parallel()
 	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
 	other := c.CreateTenant("other", 0)
-	commitID := func(stream metastore.Stream, id int64) {
+	commitID := func(stream packmeta.Stream, id int64) {
 		c.appendRecord(sharedPartition, c.encodeRequest(stream, request{ids: []int64{id}, eventTime: lastYear}))
 		c.waitForCommit(sharedPartition)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/release"
 )
@@ -25,7 +25,7 @@ const (
 	overflowTimeout = 4 * time.Second
 )
 
-var errClaimDeferred = errors.New(metastore.ReasonClaimDeferred)
+var errClaimDeferred = errors.New(packmeta.ReasonClaimDeferred)
 
 // claimScope is the situation in which records are claimed: one cycle of a pipeline, or the replay of a quarantined record.
 type claimScope struct {

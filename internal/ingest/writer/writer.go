@@ -19,7 +19,10 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/lookup"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -48,13 +51,13 @@ func (c *Config) Validate() error {
 
 // GetSyncInterval returns how long a trim may wait to share a flush of the change log with the other commits of all writers.
 func (c *Config) GetSyncInterval() time.Duration {
-	return min(c.FlushInterval, metastore.TrimTimeout/5)
+	return min(c.FlushInterval, recovery.TrimTimeout/5)
 }
 
 // Catalog is the part of catalogclient.Client that a writer uses.
 type Catalog interface {
 	lookup.Catalog
-	ListQuarantined(ctx context.Context, partitions []uint32) ([]metastore.QuarantinedRecord, error)
+	ListQuarantined(ctx context.Context, partitions []uint32) ([]packmeta.QuarantinedRecord, error)
 }
 
 // Dependencies are the clients of the other roles.
@@ -62,7 +65,7 @@ type Dependencies struct {
 	Partitions metastore.PartitionStore
 	Entries    metastore.EntryStore
 	Tenants    metastore.TenantStore
-	Views      metastore.ViewSource
+	Views      clusterview.ViewSource
 	Queue      queue.Client
 	Claimer    dedupclient.Claimer
 	Objects    *objstore.Store

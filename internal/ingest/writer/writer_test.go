@@ -17,6 +17,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -44,7 +45,7 @@ type fixture struct {
 	Dependencies
 	backend    *objstoretest.Backend
 	leadership *metastore.Leadership
-	partitions []metastore.Partition
+	partitions []clusterview.Partition
 	tenants    []tenant.Ref
 }
 
@@ -59,9 +60,9 @@ func newFixture(t *testing.T) *fixture {
 	var err error
 	f.leadership, err = client.Campaign(t.Context(), "controller")
 	require.NoError(t, err)
-	partition := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: "writer-0"}
+	partition := clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive, Owner: "writer-0"}
 	overflow := partition
-	overflow.Kind = metastore.PartitionOverflow
+	overflow.Kind = clusterview.PartitionOverflow
 	f.partitions, err = f.leadership.CreatePartitions(t.Context(), partition, partition, partition, overflow, overflow)
 	require.NoError(t, err)
 	for _, id := range []string{"a", "b"} {
@@ -229,7 +230,7 @@ func TestCommitIsTrimmedOnlyIfItIsStoredAndSynced(t *testing.T) {
 		t.Helper()
 		w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
 		w.SyncChangeLog = func(context.Context) error { return syncErr }
-		w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: metastore.Position(appended.End)}})
+		w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: clusterview.Position(appended.End)}})
 		actual, err := f.Queue.Status(t.Context(), partition)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual.Trimmed)
@@ -250,8 +251,8 @@ func TestPackThatWasClaimedBeforeARestoreIsNotCommitted(t *testing.T) {
 	partition := f.partitions[0]
 	pack := &pendingPack{commit: metastore.Commit{
 		ClaimRevision: partition.Revision,
-		Advances:      []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position{Offset: 1}}},
-		Lease:         &metastore.UploadLease{ID: partition.Revision + metastore.RestoreRevisionBump},
+		Advances:      []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: clusterview.Position{Offset: 1}}},
+		Lease:         &metastore.UploadLease{ID: partition.Revision + clusterview.RestoreRevisionBump},
 	}}
 	require.ErrorIs(t, w.commitPack(t.Context(), pack), errRestoredSinceClaims)
 	positions, err := f.Partitions.GetPositions(t.Context(), partition.ID)
@@ -276,7 +277,7 @@ func TestTrimReadsThePositionAfterTheSync(t *testing.T) {
 		w.Partitions, w.Entries = restored.Partitions, restored.Entries
 		return nil
 	}
-	w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: metastore.Position(appended.End)}})
+	w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: clusterview.Position(appended.End)}})
 	actual, err := f.Queue.Status(t.Context(), partition)
 	require.NoError(t, err)
 	require.Zero(t, actual.Trimmed)
@@ -326,7 +327,7 @@ func TestPartitionStopsAtAGapUntilItsPositionIsMoved(t *testing.T) {
 		require.Zero(t, positions[partition.ID])
 	}, time.Minute, 5*time.Millisecond)
 
-	require.NoError(t, f.Partitions.ResetPartition(t.Context(), metastore.Reset{Partition: partition.ID, Next: metastore.Position(trimmed)}))
+	require.NoError(t, f.Partitions.ResetPartition(t.Context(), metastore.Reset{Partition: partition.ID, Next: clusterview.Position(trimmed)}))
 	actual, _ := f.readStored()
 	require.Equal(t, map[int]int{2: 1, 4: 1}, actual)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -39,12 +40,12 @@ func loadMonth(b *testing.B, client *metastore.Client) {
 	require.NoError(b, err)
 	random := rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(random, 1.1, 1, 3999)
-	swap := &metastore.Swap{}
+	swap := &packmeta.Swap{}
 	for index := range int64(benchmarkEntryCount) {
 		minTime := benchmarkStartTime + index*benchmarkTimeStep
-		swap.Add = append(swap.Add, &metastore.Pack{
-			Object: lease.NewObjectName(), Locations: []string{"object-store-0", "object-store-1"}, Size: 500 << 20, Tier: metastore.TierFinal,
-			Segments: []metastore.Segment{{
+		swap.Add = append(swap.Add, &packmeta.Pack{
+			Object: lease.NewObjectName(), Locations: []string{"object-store-0", "object-store-1"}, Size: 500 << 20, Tier: packmeta.TierFinal,
+			Segments: []packmeta.Segment{{
 				Tenant: getBenchmarkTenant(zipf.Uint64()), Table: [10]tenant.Table{6: tenant.Spans, tenant.Spans, tenant.Spans, tenant.Events}[index%10],
 				Size: 500 << 20, FooterSize: 500_000, RowCount: 24e6, Checksum: random.Uint32(), MinTime: minTime, MaxTime: minTime + int64(time.Minute),
 				RewriteCount: 2, OldestRevision: index + 1, NewestRevision: index + 9000,
@@ -53,7 +54,7 @@ func loadMonth(b *testing.B, client *metastore.Client) {
 		if len(swap.Add) == packsPerSwap {
 			revision, err := leadership.SwapEntries(ctx, swap)
 			require.NoError(b, err)
-			swap = &metastore.Swap{BaseRevision: revision}
+			swap = &packmeta.Swap{BaseRevision: revision}
 		}
 	}
 }
@@ -110,13 +111,13 @@ func BenchmarkThreeMillionEntries(b *testing.B) {
 func BenchmarkLargestTenant(b *testing.B) {
 	const fileCount = 290_000
 	replica := startReplica(b, catalogtest.NewFakeSource(5))
-	scan := &metastore.EntryUpdate{Snapshot: 5}
+	scan := &packmeta.EntryUpdate{Snapshot: 5}
 	for _, position := range rand.Perm(fileCount) { // A scan is in the order of the random object names.
 		index := int64(position)
 		minTime, object := benchmarkStartTime+index*10*benchmarkTimeStep, fmt.Sprintf("packs/%016x-%08x", rand.Uint64(), index)
-		scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Revision: index + 1, Pack: &metastore.Pack{
-			Object: object, Locations: []string{"object-store-0", "object-store-1"}, Tier: metastore.TierFinal,
-			Segments: []metastore.Segment{{
+		scan.Changes = append(scan.Changes, packmeta.EntryChange{Object: object, Revision: index + 1, Pack: &packmeta.Pack{
+			Object: object, Locations: []string{"object-store-0", "object-store-1"}, Tier: packmeta.TierFinal,
+			Segments: []packmeta.Segment{{
 				Tenant: getBenchmarkTenant(0), Size: 500 << 20, FooterSize: 500_000, RowCount: 24e6, Checksum: rand.Uint32(),
 				MinTime: minTime, MaxTime: minTime + int64(time.Minute), OldestRevision: index + 1, NewestRevision: index + 1,
 			}},

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // serveLookupFiles also answers while a restore blocks listings, because those wait for the writers that call it.
@@ -31,29 +31,29 @@ func (x *Index) ListLookupFiles(request *catalogclient.LookupRequest) (files []c
 	return files
 }
 
-func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[]metastore.QuarantinedRecord, error) {
+func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[]packmeta.QuarantinedRecord, error) {
 	if _, err := s.establishSnapshot(ctx, false); err != nil {
 		return nil, err
 	}
-	return new(slices.DeleteFunc(s.replica.ListQuarantined(), func(record metastore.QuarantinedRecord) bool {
+	return new(slices.DeleteFunc(s.replica.ListQuarantined(), func(record packmeta.QuarantinedRecord) bool {
 		return record.IsClaimDeferred() || !slices.Contains(*partitions, record.Partition)
 	})), nil
 }
 
 // ListDeferredClaims returns the records with a deferred claim at a linearizable snapshot.
-func (r *Replica) ListDeferredClaims(ctx context.Context) ([]metastore.QuarantinedRecord, error) {
+func (r *Replica) ListDeferredClaims(ctx context.Context) ([]packmeta.QuarantinedRecord, error) {
 	err := r.Sync(ctx)
-	return slices.DeleteFunc(r.ListQuarantined(), func(record metastore.QuarantinedRecord) bool { return !record.IsClaimDeferred() }), err
+	return slices.DeleteFunc(r.ListQuarantined(), func(record packmeta.QuarantinedRecord) bool { return !record.IsClaimDeferred() }), err
 }
 
 // ListQuarantined returns the quarantined records of the index's current snapshot.
-func (x *Index) ListQuarantined() (records []metastore.QuarantinedRecord) {
+func (x *Index) ListQuarantined() (records []packmeta.QuarantinedRecord) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.counts.Quarantined == 0 {
 		return nil
 	}
-	for _, entry := range x.entries[metastore.TierWriter] {
+	for _, entry := range x.entries[packmeta.TierWriter] {
 		for _, record := range entry.LiveQuarantined {
 			records = append(records, *record)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
@@ -17,7 +17,7 @@ func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
 		pack.Segments[item].Table = 0
 	}
 	pack.Segments[1].RowCount = 0
-	index.Apply(&metastore.EntryUpdate{Snapshot: 5, Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 5}}})
+	index.Apply(&packmeta.EntryUpdate{Snapshot: 5, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: 5}}})
 	for afterSnapshot := range int64(2) {
 		listing := index.ListFiles(catalogclient.ListRequest{Tenant: catalogtest.Tenant, End: catalogclient.MaxTime, AfterSnapshot: afterSnapshot})
 		require.Equal(t, len(pack.Segments)-1, len(listing.Files))

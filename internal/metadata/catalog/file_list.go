@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // chunkCapacity is the number of files that are pruned by one comparison, and copied when one of them is removed.
@@ -17,11 +17,11 @@ const chunkCapacity = 512
 type fileRef struct {
 	timeRange
 	revision int64
-	pack     *metastore.Pack
-	segment  *metastore.Segment
+	pack     *packmeta.Pack
+	segment  *packmeta.Segment
 }
 
-func newFileRef(entry metastore.Entry, segment *metastore.Segment) fileRef {
+func newFileRef(entry packmeta.Entry, segment *packmeta.Segment) fileRef {
 	return fileRef{timeRange{segment.MinTime, segment.MaxTime}, entry.Revision, entry.Pack, segment}
 }
 
@@ -91,8 +91,8 @@ func (l fileList) appendFile(ref fileRef) fileList {
 // fileEdit removes a file, or, if pack is set, points it to that pack.
 type fileEdit struct {
 	revision      int64
-	segment       *metastore.Segment
-	oldPack, pack *metastore.Pack
+	segment       *packmeta.Segment
+	oldPack, pack *packmeta.Pack
 }
 
 // applyEdits applies edits in order. It copies only the chunks that they touch.

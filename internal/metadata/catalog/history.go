@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -40,9 +40,9 @@ func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (history *I
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Deletions are not applied, so a later change to a pack's locations finds its entry and is not a second commit.
-	err = r.source.WatchEntries(ctx, revision, func(update *metastore.EntryUpdate) {
-		update.Changes = slices.DeleteFunc(update.Changes, func(change metastore.EntryChange) bool {
-			return change.Pack == nil || change.Pack.Tier != metastore.TierWriter && !change.ReturnsHeldRows || change.Revision <= floor || change.Revision > snapshot
+	err = r.source.WatchEntries(ctx, revision, func(update *packmeta.EntryUpdate) {
+		update.Changes = slices.DeleteFunc(update.Changes, func(change packmeta.EntryChange) bool {
+			return change.Pack == nil || change.Pack.Tier != packmeta.TierWriter && !change.ReturnsHeldRows || change.Revision <= floor || change.Revision > snapshot
 		})
 		history.Apply(update)
 		if update.Snapshot >= snapshot {

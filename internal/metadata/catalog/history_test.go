@@ -8,7 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -23,7 +23,7 @@ func (historySource) FindHistoryStart(context.Context, int64) (revision, snapsho
 	return 4, 3, nil
 }
 
-func (s historySource) WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error {
+func (s historySource) WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error {
 	if afterRevision == 4 {
 		return s.replay.WatchEntries(ctx, afterRevision, apply)
 	}
@@ -34,9 +34,9 @@ func TestStartingReplicaRestoresEachCommitOnce(t *testing.T) {
 	source := historySource{catalogtest.NewFakeSource(8), catalogtest.NewFakeSource(8)}
 	client := newTestClient(t, serveReplica(t, "catalog-0", startReplica(t, source)))
 	old, replaced, merged, recent := catalogtest.NewPack(1, 0), catalogtest.NewPack(1, 0), catalogtest.NewPack(1, 0), catalogtest.NewPack(1, 0)
-	merged.Tier = metastore.TierMinute
+	merged.Tier = packmeta.TierMinute
 	source.Snapshot.Store(9)
-	source.Updates <- &metastore.EntryUpdate{Snapshot: 9, Changes: []metastore.EntryChange{{Object: recent.Object, Pack: recent, Revision: 9}}}
+	source.Updates <- &packmeta.EntryUpdate{Snapshot: 9, Changes: []packmeta.EntryChange{{Object: recent.Object, Pack: recent, Revision: 9}}}
 
 	request := catalogtest.NewListRequest(tenant.Logs)
 	_, err := client.ListFiles(t.Context(), request)
@@ -46,7 +46,7 @@ func TestStartingReplicaRestoresEachCommitOnce(t *testing.T) {
 	require.True(t, apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable), "%v", err)
 
 	source.replay.Updates <- nil // The first attempt fails with ErrCompacted.
-	source.replay.Updates <- &metastore.EntryUpdate{Snapshot: 9, Changes: []metastore.EntryChange{
+	source.replay.Updates <- &packmeta.EntryUpdate{Snapshot: 9, Changes: []packmeta.EntryChange{
 		{Object: replaced.Object, Pack: replaced, Revision: 5},
 		{Object: old.Object, Pack: old, Revision: 3},           // Repair of a pack that precedes the history.
 		{Object: replaced.Object, Pack: replaced, Revision: 5}, // Repair of a replayed pack.

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -22,21 +22,21 @@ type Index struct {
 	mutex   sync.RWMutex // guards all fields
 	version catalogclient.Version
 	// entries is split by tier so that compaction planning does not visit the final tier, which is most of it.
-	entries [metastore.TierCount]map[string]metastore.Entry
-	streams map[metastore.Stream]fileList
+	entries [packmeta.TierCount]map[string]packmeta.Entry
+	streams map[packmeta.Stream]fileList
 	counts  catalogclient.Counts
 	// quarantinedCounts splits counts.Quarantined by tenant. The zero tenant has the records whose header is unreadable.
 	quarantinedCounts map[tenant.Ref]int
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
-	commits      map[metastore.Stream][]fileRef
+	commits      map[packmeta.Stream][]fileRef
 	commitsFloor int64
 	// pinnedFloors replaces commitsFloor for the streams of which pins have kept older commits.
-	pinnedFloors map[metastore.Stream]int64
+	pinnedFloors map[packmeta.Stream]int64
 	pins         commitPins
 	// returnRevisions has the last swap at which held rows of a stream became visible again. No commit has them, so no tail can pass it.
-	returnRevisions map[metastore.Stream]int64
+	returnRevisions map[packmeta.Stream]int64
 	// replacements holds each stream's recent compactions of large files, in revision order.
-	replacements map[metastore.Stream][]catalogclient.Replacement
+	replacements map[packmeta.Stream][]catalogclient.Replacement
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
 	isReplayPending bool
 	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
@@ -48,36 +48,36 @@ type Index struct {
 // NewIndex returns an empty index.
 func NewIndex() *Index {
 	index := &Index{
-		streams: map[metastore.Stream]fileList{},
-		commits: map[metastore.Stream][]fileRef{},
+		streams: map[packmeta.Stream]fileList{},
+		commits: map[packmeta.Stream][]fileRef{},
 		changed: make(chan struct{}),
 
-		returnRevisions:   map[metastore.Stream]int64{},
-		replacements:      map[metastore.Stream][]catalogclient.Replacement{},
+		returnRevisions:   map[packmeta.Stream]int64{},
+		replacements:      map[packmeta.Stream][]catalogclient.Replacement{},
 		locationLists:     map[string][]string{},
 		quarantinedCounts: map[tenant.Ref]int{},
 	}
 	for tier := range index.entries {
-		index.entries[tier] = map[string]metastore.Entry{}
+		index.entries[tier] = map[string]packmeta.Entry{}
 	}
 	return index
 }
 
 // Reset replaces the contents with the result of a scan. Readers see the old contents until the new are complete.
-func (x *Index) Reset(scan *metastore.EntryUpdate) {
+func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	fresh := NewIndex()
-	fresh.entries[metastore.TierFinal] = make(map[string]metastore.Entry, len(scan.Changes))
+	fresh.entries[packmeta.TierFinal] = make(map[string]packmeta.Entry, len(scan.Changes))
 	// Entries are visited in the order of allocation, and only their small references are sorted.
-	refs := map[metastore.Stream]*[]fileRef{}
+	refs := map[packmeta.Stream]*[]fileRef{}
 	for index, change := range scan.Changes {
 		if change.Pack == nil {
 			continue
 		}
-		entry := metastore.NewEntry(change.Pack, change.Revision)
+		entry := packmeta.NewEntry(change.Pack, change.Revision)
 		if next := index + 1; next < len(scan.Changes) && scan.Changes[next].Object == entry.Object {
 			entry.Removed, entry.Held = scan.Changes[next].Removed, scan.Changes[next].Held
 		}
-		fresh.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
+		fresh.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
 			list := refs[stream]
 			if list == nil {
 				list = new([]fileRef)
@@ -104,11 +104,11 @@ func (x *Index) Reset(scan *metastore.EntryUpdate) {
 }
 
 // Apply applies the transactions that follow the index's snapshot.
-func (x *Index) Apply(update *metastore.EntryUpdate) {
+func (x *Index) Apply(update *packmeta.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
-	edits, outputs := map[metastore.Stream][]fileEdit{}, map[metastore.Stream][]fileRef{}
+	edits, outputs := map[packmeta.Stream][]fileEdit{}, map[packmeta.Stream][]fileRef{}
 	mayRestore := false // The rows of a restored file are those of no live input.
 	for _, change := range update.Changes {
 		old, exists := x.getEntryLocked(change.Object)
@@ -117,9 +117,9 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 		case exists:
 			x.changeEntryLocked(old, change, edits)
 		case change.Pack != nil:
-			entry := metastore.NewEntry(change.Pack, change.Revision)
-			x.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
-				if x.streams[stream] = x.streams[stream].appendFile(ref); entry.Tier != metastore.TierWriter {
+			entry := packmeta.NewEntry(change.Pack, change.Revision)
+			x.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
+				if x.streams[stream] = x.streams[stream].appendFile(ref); entry.Tier != packmeta.TierWriter {
 					outputs[stream] = append(outputs[stream], ref)
 				}
 			})
@@ -166,7 +166,7 @@ func (x *Index) internLocationsLocked(locations []string) []string {
 }
 
 // addEntryLocked leaves the update of streams to addFile.
-func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Stream, fileRef)) {
+func (x *Index) addEntryLocked(entry packmeta.Entry, addFile func(packmeta.Stream, fileRef)) {
 	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
 	for _, segment := range entry.LiveSegments {
@@ -178,7 +178,7 @@ func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Str
 	}
 }
 
-func (x *Index) countQuarantinedLocked(record *metastore.QuarantinedRecord, delta int) {
+func (x *Index) countQuarantinedLocked(record *packmeta.QuarantinedRecord, delta int) {
 	if record.IsWithheld() { // It is not expected to become visible, so no query waits for it.
 		return
 	}
@@ -189,7 +189,7 @@ func (x *Index) countQuarantinedLocked(record *metastore.QuarantinedRecord, delt
 	}
 }
 
-func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryChange, edits map[metastore.Stream][]fileEdit) {
+func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChange, edits map[packmeta.Stream][]fileEdit) {
 	updated := old
 	if change.Pack != nil {
 		// The segments are unchanged, and keeping them keeps the identity of each fileRef.
@@ -260,13 +260,13 @@ func (x *Index) WaitForSnapshot(ctx context.Context, snapshot int64) error {
 }
 
 // GetEntry returns the entry of object.
-func (x *Index) GetEntry(object string) (entry metastore.Entry, exists bool) {
+func (x *Index) GetEntry(object string) (entry packmeta.Entry, exists bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.getEntryLocked(object)
 }
 
-func (x *Index) getEntryLocked(object string) (entry metastore.Entry, exists bool) {
+func (x *Index) getEntryLocked(object string) (entry packmeta.Entry, exists bool) {
 	for _, entries := range x.entries {
 		if entry, exists = entries[object]; exists {
 			break
@@ -277,12 +277,12 @@ func (x *Index) getEntryLocked(object string) (entry metastore.Entry, exists boo
 
 // Entries iterates over the entries of the tiers first to last, in no particular order. It is not a snapshot: an
 // entry that changes during the iteration may be missed or outdated. The loop body runs without the mutex.
-func (x *Index) Entries(first, last metastore.Tier) iter.Seq[metastore.Entry] {
+func (x *Index) Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry] {
 	const batchSize = 1024
-	return func(yield func(metastore.Entry) bool) {
-		batch := make([]metastore.Entry, 0, batchSize)
+	return func(yield func(packmeta.Entry) bool) {
+		batch := make([]packmeta.Entry, 0, batchSize)
 		flush := func() bool {
-			stopIndex := slices.IndexFunc(batch, func(entry metastore.Entry) bool { return !yield(entry) })
+			stopIndex := slices.IndexFunc(batch, func(entry packmeta.Entry) bool { return !yield(entry) })
 			batch = batch[:0]
 			return stopIndex < 0
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -26,16 +26,16 @@ func sortFiles(files []catalogclient.File) []catalogclient.File {
 // indexModel is the reference for Index: a map that is filtered on every listing.
 type indexModel struct {
 	index    *Index
-	entries  map[string]metastore.Entry
+	entries  map[string]packmeta.Entry
 	revision int64
-	pending  []metastore.EntryChange
+	pending  []packmeta.EntryChange
 }
 
-func (m *indexModel) drawEntry(t *rapid.T) metastore.Entry {
+func (m *indexModel) drawEntry(t *rapid.T) packmeta.Entry {
 	if len(m.entries) == 0 {
 		t.Skip("no entry")
 	}
-	entries := slices.SortedFunc(maps.Values(m.entries), func(a, b metastore.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	entries := slices.SortedFunc(maps.Values(m.entries), func(a, b packmeta.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
 	m.revision++
 	return entries[rapid.IntRange(0, len(entries)-1).Draw(t, "entry")]
 }
@@ -54,14 +54,14 @@ func (m *indexModel) listExpected(request catalogclient.ListRequest) (files []ca
 
 func TestIndexMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &indexModel{index: NewIndex(), entries: map[string]metastore.Entry{}}
+		m := &indexModel{index: NewIndex(), entries: map[string]packmeta.Entry{}}
 		earlier, earlierFiles := m.index.selectFiles(&catalogclient.ListRequest{}), []catalogclient.File(nil)
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				m.revision++
 				pack := catalogtest.NewPack(rapid.SampledFrom([]int{1, 5, 300, 1100}).Draw(t, "segment_count"), rapid.Int64Range(0, 2000).Draw(t, "time"))
-				m.entries[pack.Object] = metastore.NewEntry(pack, m.revision)
-				m.pending = append(m.pending, metastore.EntryChange{Object: pack.Object, Pack: pack, Revision: m.revision})
+				m.entries[pack.Object] = packmeta.NewEntry(pack, m.revision)
+				m.pending = append(m.pending, packmeta.EntryChange{Object: pack.Object, Pack: pack, Revision: m.revision})
 			},
 			"remove": func(t *rapid.T) {
 				entry := m.drawEntry(t)
@@ -70,35 +70,35 @@ func TestIndexMatchesModel(t *testing.T) {
 					entry.Removed.Add(item)
 				}
 				m.entries[entry.Object] = entry
-				change := metastore.EntryChange{Object: entry.Object, Removed: entry.Removed}
+				change := packmeta.EntryChange{Object: entry.Object, Removed: entry.Removed}
 				if entry.Removed.Count() == entry.ItemCount() {
 					delete(m.entries, entry.Object)
-					change = metastore.EntryChange{Object: entry.Object, IsDeleted: true}
+					change = packmeta.EntryChange{Object: entry.Object, IsDeleted: true}
 				}
 				m.pending = append(m.pending, change)
 			},
 			"update": func(t *rapid.T) {
 				entry := m.drawEntry(t)
 				pack := *entry.Pack
-				pack.Tier, pack.Locations = metastore.TierFinal, []string{rapid.StringMatching("[c-e]").Draw(t, "location")}
+				pack.Tier, pack.Locations = packmeta.TierFinal, []string{rapid.StringMatching("[c-e]").Draw(t, "location")}
 				entry.Pack = &pack
 				m.entries[entry.Object] = entry
-				m.pending = append(m.pending, metastore.EntryChange{Object: entry.Object, Pack: &pack, Revision: entry.Revision})
+				m.pending = append(m.pending, packmeta.EntryChange{Object: entry.Object, Pack: &pack, Revision: entry.Revision})
 			},
 			"scan": func(*rapid.T) {
-				scan := &metastore.EntryUpdate{Snapshot: m.revision}
+				scan := &packmeta.EntryUpdate{Snapshot: m.revision}
 				for _, object := range slices.Sorted(maps.Keys(m.entries)) {
 					entry := m.entries[object]
-					scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Pack: entry.Pack, Revision: entry.Revision})
+					scan.Changes = append(scan.Changes, packmeta.EntryChange{Object: object, Pack: entry.Pack, Revision: entry.Revision})
 					if entry.Removed != nil {
-						scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Removed: entry.Removed})
+						scan.Changes = append(scan.Changes, packmeta.EntryChange{Object: object, Removed: entry.Removed})
 					}
 				}
 				m.index.Reset(scan)
 				m.pending = nil
 			},
 			"list": func(t *rapid.T) {
-				m.index.Apply(&metastore.EntryUpdate{Snapshot: m.revision, Changes: m.pending})
+				m.index.Apply(&packmeta.EntryUpdate{Snapshot: m.revision, Changes: m.pending})
 				m.pending = nil
 				var encoded bytes.Buffer
 				require.NoError(t, writeSelection(t.Context(), catalogclient.NewListEncoder(&encoded), earlier, fairqueue.NewScheduler(1).NewJob("acme", 1)))
@@ -115,7 +115,7 @@ func TestIndexMatchesModel(t *testing.T) {
 				require.Equal(t, m.listExpected(request), sortFiles(earlierFiles))
 				require.True(t, slices.IsSortedFunc(earlierFiles, func(a, b catalogclient.File) int { return cmp.Compare(a.Revision, b.Revision) }))
 				require.Len(t, m.listExpected(catalogtest.NewListRequest(request.Table)), earlier.header.TotalFileCount)
-				require.Len(t, slices.Collect(m.index.Entries(metastore.TierWriter, metastore.TierFinal)), len(m.entries))
+				require.Len(t, slices.Collect(m.index.Entries(packmeta.TierWriter, packmeta.TierFinal)), len(m.entries))
 			},
 		})
 	})
@@ -124,8 +124,8 @@ func TestIndexMatchesModel(t *testing.T) {
 func TestAfterSnapshotListsReplacedWriterFiles(t *testing.T) {
 	index := NewIndex()
 	first, second, merged := catalogtest.NewPack(1, 0), catalogtest.NewPack(1, 0), catalogtest.NewPack(1, 0)
-	merged.Tier = metastore.TierMinute
-	index.Apply(&metastore.EntryUpdate{Snapshot: 7, Changes: []metastore.EntryChange{
+	merged.Tier = packmeta.TierMinute
+	index.Apply(&packmeta.EntryUpdate{Snapshot: 7, Changes: []packmeta.EntryChange{
 		{Object: first.Object, Pack: first, Revision: 5},
 		{Object: second.Object, Pack: second, Revision: 6},
 		{Object: merged.Object, Pack: merged, Revision: 7},

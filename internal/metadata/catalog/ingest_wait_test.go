@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -30,10 +30,10 @@ func TestQuarantinedRecordIsNotTakenForVisible(t *testing.T) {
 		require.Equal(t, expected, err == nil)
 		require.Equal(t, !expected, apierror.HasCode(err, catalogclient.CodeIngestNotVisible))
 	}
-	pack := &metastore.Pack{Object: "pack", Quarantined: []metastore.QuarantinedRecord{{Tenant: affected}}}
-	s.replica.Apply(&metastore.EntryUpdate{Snapshot: 2, Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}})
+	pack := &packmeta.Pack{Object: "pack", Quarantined: []packmeta.QuarantinedRecord{{Tenant: affected}}}
+	s.replica.Apply(&packmeta.EntryUpdate{Snapshot: 2, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}})
 	requireComplete(affected, false)
 	requireComplete(other, true)
-	s.replica.Apply(&metastore.EntryUpdate{Snapshot: 3, Changes: []metastore.EntryChange{{Object: pack.Object, IsDeleted: true}}})
+	s.replica.Apply(&packmeta.EntryUpdate{Snapshot: 3, Changes: []packmeta.EntryChange{{Object: pack.Object, IsDeleted: true}}})
 	requireComplete(affected, true)
 }

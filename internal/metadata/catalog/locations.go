@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -74,7 +74,7 @@ func ServeLocations(n *node.Node, store *objstore.Store) *UploadPlacements {
 // catalogs' stores span zones, so do the copies of each upload.
 type LocationChecker struct {
 	Node  *node.Node
-	Views metastore.ViewSource
+	Views clusterview.ViewSource
 	// Store must be set before the first call of a method.
 	Store *objstore.Store
 

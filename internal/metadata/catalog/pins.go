@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 // commitPins holds the pins of recent tail calls. Each call of forgetCommits starts a period.
 type commitPins struct {
 	// periods holds each stream's oldest pinned snapshot, by the period in which the pin arrived, newest first.
-	periods [pinPeriodCount]map[metastore.Stream]int64
+	periods [pinPeriodCount]map[packmeta.Stream]int64
 	// recentFloors has one snapshot for each period of the last maxPinnedAge. No pin reaches below minSnapshot, which precedes them.
 	recentFloors []int64
 	minSnapshot  int64
@@ -33,7 +33,7 @@ func (p *commitPins) startPeriod(floor int64) {
 }
 
 // getSnapshot returns the snapshot after which the commits of stream are pinned, or math.MaxInt64.
-func (p *commitPins) getSnapshot(stream metastore.Stream) int64 {
+func (p *commitPins) getSnapshot(stream packmeta.Stream) int64 {
 	oldest := int64(math.MaxInt64)
 	for _, snapshots := range p.periods {
 		if snapshot, exists := snapshots[stream]; exists {
@@ -48,7 +48,7 @@ func (x *Index) PinCommits(pin catalogclient.Pin) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.pins.periods[0] == nil {
-		x.pins.periods[0] = map[metastore.Stream]int64{}
+		x.pins.periods[0] = map[packmeta.Stream]int64{}
 	}
 	if snapshot, exists := x.pins.periods[0][pin.Stream]; !exists || pin.AfterSnapshot < snapshot {
 		x.pins.periods[0][pin.Stream] = pin.AfterSnapshot
@@ -69,7 +69,7 @@ func (x *Index) GetOldestPinnedSnapshot() int64 {
 }
 
 // getCommitsFloorLocked returns the snapshot after which x.commits has every commit of stream.
-func (x *Index) getCommitsFloorLocked(stream metastore.Stream) int64 {
+func (x *Index) getCommitsFloorLocked(stream packmeta.Stream) int64 {
 	if floor, isPinned := x.pinnedFloors[stream]; isPinned {
 		return floor
 	}

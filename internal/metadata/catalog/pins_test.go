@@ -8,20 +8,21 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func commitPack(index *Index, revision int64) {
 	pack := catalogtest.NewPack(1, 0)
-	index.Apply(&metastore.EntryUpdate{Snapshot: revision, Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: revision}}})
+	index.Apply(&packmeta.EntryUpdate{Snapshot: revision, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: revision}}})
 }
 
 func newPinnedRequest(afterSnapshot int64) (catalogclient.ListRequest, catalogclient.Pin) {
 	request := catalogtest.NewListRequest(tenant.Logs)
 	request.AfterSnapshot = afterSnapshot
-	return request, catalogclient.Pin{Stream: metastore.Stream{Tenant: request.Tenant, Table: request.Table}, AfterSnapshot: afterSnapshot}
+	return request, catalogclient.Pin{Stream: packmeta.Stream{Tenant: request.Tenant, Table: request.Table}, AfterSnapshot: afterSnapshot}
 }
 
 func TestRenewedPinKeepsOneStreamUpToTheMaximumAge(t *testing.T) {
@@ -63,10 +64,10 @@ func TestPinExpiresAndCannotRestoreCommits(t *testing.T) {
 func TestIncompleteListingIsRepeatedOnAnotherCatalog(t *testing.T) {
 	restarted, running := startReplica(t, catalogtest.NewFakeSource(9)), startReplica(t, catalogtest.NewFakeSource(5))
 	restarted.prependCommits(NewIndex(), 9, 9)
-	nodes := []metastore.Node{serveReplica(t, "catalog-0", restarted), serveReplica(t, "catalog-1", running)}
+	nodes := []clusterview.Node{serveReplica(t, "catalog-0", restarted), serveReplica(t, "catalog-1", running)}
 	nodes[1].IsStopping = true // It is asked last.
-	view := metastore.NewView(metastore.ViewContents{Nodes: nodes})
-	client := catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *metastore.View { return view })
+	view := clusterview.NewView(clusterview.ViewContents{Nodes: nodes})
+	client := catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *clusterview.View { return view })
 	request, _ := newPinnedRequest(5)
 	listing, err := client.ListFiles(t.Context(), request)
 	require.NoError(t, err)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // ListReplacements returns the known compactions that request selects. The caller must not modify their files.
@@ -24,7 +24,7 @@ func skipReplacements(replacements []catalogclient.Replacement, snapshot int64) 
 
 // recordReplacementLocked records the files that one update added to a stream by compaction and removed from it. A swap
 // removes all inputs of its outputs, so equal row counts show that nothing else was removed, as by retention.
-func (x *Index) recordReplacementLocked(stream metastore.Stream, outputs []fileRef, edits []fileEdit) {
+func (x *Index) recordReplacementLocked(stream packmeta.Stream, outputs []fileRef, edits []fileEdit) {
 	if !slices.ContainsFunc(outputs, func(ref fileRef) bool { return ref.segment.RowCount >= catalogclient.MinReplacementRows }) {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -21,11 +21,11 @@ func TestOnlyCompactionsThatKeepEveryRowAreReplacements(t *testing.T) {
 		revision++
 		pack := catalogtest.NewPack(1, 0)
 		if pack.Segments[0].RowCount = rowCount; len(removed) > 0 {
-			pack.Tier = metastore.TierMinute
+			pack.Tier = packmeta.TierMinute
 		}
-		update := &metastore.EntryUpdate{Snapshot: revision, Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: revision}}}
+		update := &packmeta.EntryUpdate{Snapshot: revision, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: revision}}}
 		for _, file := range removed {
-			update.Changes = append(update.Changes, metastore.EntryChange{Object: file.Object, IsDeleted: true})
+			update.Changes = append(update.Changes, packmeta.EntryChange{Object: file.Object, IsDeleted: true})
 		}
 		replica.Apply(update)
 		files := replica.ListFiles(catalogtest.NewListRequest(tenant.Logs)).Files
@@ -37,7 +37,7 @@ func TestOnlyCompactionsThatKeepEveryRowAreReplacements(t *testing.T) {
 	expired := swapPacks(1)
 	swapPacks(catalogclient.MinReplacementRows+1, output, expired)
 
-	request := catalogclient.ReplacementRequest{Stream: metastore.Stream{Tenant: catalogtest.Tenant, Table: tenant.Logs}, AfterSnapshot: output.Revision - 1}
+	request := catalogclient.ReplacementRequest{Stream: packmeta.Stream{Tenant: catalogtest.Tenant, Table: tenant.Logs}, AfterSnapshot: output.Revision - 1}
 	require.Equal(t, []catalogclient.Replacement{{Inputs: inputs, Outputs: []catalogclient.File{output}}}, replica.ListReplacements(request))
 	received, err := catalogclient.ReplacementsProcedure.Call(t.Context(), nodetest.Start(t, "gateway", "gateway-1").RPC, catalog.URL, &request)
 	require.NoError(t, err)

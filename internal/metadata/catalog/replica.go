@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -24,10 +26,10 @@ const (
 // Source is the part of the metastore that a [Replica] reads.
 type Source interface {
 	ReadSnapshot(ctx context.Context) (int64, error)
-	ScanEntries(ctx context.Context) (*metastore.EntryUpdate, error)
-	ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error)
+	ScanEntries(ctx context.Context) (*packmeta.EntryUpdate, error)
+	ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdate, error)
 	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
-	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
+	WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error
 	FindCompleteSnapshot(ctx context.Context) (int64, error)
 	FindCompleteSnapshotStale(ctx context.Context) (int64, error)
 }
@@ -38,7 +40,7 @@ type Source interface {
 // metastore's load does not grow with the rate of queries.
 type Replica struct {
 	*Index
-	// CheckStore, if set before Run, is called before a scan is used. It returns metastore.ErrRolledBack for a store that has lost writes.
+	// CheckStore, if set before Run, is called before a scan is used. It returns metaapi.ErrRolledBack for a store that has lost writes.
 	CheckStore func(context.Context) error
 	source     Source
 	logger     *slog.Logger
@@ -89,7 +91,7 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) loadAndWatch(ctx context.Context) error {
 	start := time.Now()
 	scan, err := r.source.ScanEntries(ctx)
-	if err == nil && r.completeSnapshot.Load() != metastore.NoCompleteSnapshot { // A restore can be repeated until it is finished.
+	if err == nil && r.completeSnapshot.Load() != packmeta.NoCompleteSnapshot { // A restore can be repeated until it is finished.
 		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
 	}
 	var completeSnapshot int64
@@ -117,7 +119,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { r.restoreCommits(ctx, snapshot) })
-	if completeSnapshot == metastore.NoCompleteSnapshot {
+	if completeSnapshot == packmeta.NoCompleteSnapshot {
 		group.Go(func() { r.waitForCompleteSnapshot(ctx) })
 	}
 	group.Go(func() { r.keepFramesPrepared(ctx) })
@@ -127,7 +129,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 // checkSnapshotOrder returns an error if a linearizable read precedes a snapshot that was applied before it began.
 func checkSnapshotOrder(read, applied int64) error {
 	if read < applied {
-		return fmt.Errorf("%w: its snapshot is %d, but this catalog has applied snapshot %d", metastore.ErrRolledBack, read, applied)
+		return fmt.Errorf("%w: its snapshot is %d, but this catalog has applied snapshot %d", metaapi.ErrRolledBack, read, applied)
 	}
 	return nil
 }
@@ -135,7 +137,7 @@ func checkSnapshotOrder(read, applied int64) error {
 // loadStaleScan lets a catalog that starts without a metastore quorum answer listings that allow a stale snapshot.
 func (r *Replica) loadStaleScan(ctx context.Context) {
 	scan, err := r.source.ScanEntriesStale(ctx)
-	if err == nil && metastore.IsRestoredBetween(0, scan.Snapshot) {
+	if err == nil && clusterview.IsRestoredBetween(0, scan.Snapshot) {
 		var completeSnapshot int64
 		completeSnapshot, err = r.source.FindCompleteSnapshotStale(ctx)
 		r.completeSnapshot.Store(completeSnapshot)

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -14,7 +15,7 @@ import (
 func (r *Replica) waitForCompleteSnapshot(ctx context.Context) {
 	r.logger.Warn("refusing queries until the restore is finished and the queue's records are committed")
 	for retry.Sleep(ctx, retryInterval) {
-		if snapshot, err := r.source.FindCompleteSnapshot(ctx); err == nil && snapshot != metastore.NoCompleteSnapshot {
+		if snapshot, err := r.source.FindCompleteSnapshot(ctx); err == nil && snapshot != packmeta.NoCompleteSnapshot {
 			r.completeSnapshot.Store(snapshot)
 			return
 		}
@@ -31,7 +32,7 @@ func (r *Replica) checkNotRolledBack(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
-	if err := r.CheckStore(ctx); errors.Is(err, metastore.ErrRolledBack) {
+	if err := r.CheckStore(ctx); errors.Is(err, metaapi.ErrRolledBack) {
 		return err
 	}
 	return nil

@@ -8,14 +8,15 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestStaleListingIsRefusedWhileARestoredSnapshotIsIncomplete(t *testing.T) {
-	const snapshot = metastore.RestoreRevisionBump + 5
-	for _, completeSnapshot := range []int64{metastore.NoCompleteSnapshot, snapshot} {
+	const snapshot = clusterview.RestoreRevisionBump + 5
+	for _, completeSnapshot := range []int64{packmeta.NoCompleteSnapshot, snapshot} {
 		source := catalogtest.NewFakeSource(snapshot)
 		source.CompleteSnapshot.Store(completeSnapshot)
 		withoutQuorum := NewReplica(source, slog.New(slog.DiscardHandler))

@@ -6,7 +6,8 @@ import (
 	"sort"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -22,7 +23,7 @@ type selection struct {
 }
 
 func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
-	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
+	stream := packmeta.Stream{Tenant: request.Tenant, Table: request.Table}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	files := x.streams[stream]
@@ -30,7 +31,7 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
 		header.IsIncomplete = request.AfterSnapshot < max(x.getCommitsFloorLocked(stream), x.returnRevisions[stream]) ||
-			metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
+			clusterview.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
 		files = fileList{tail: fileChunk{
 			timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot), mayHaveRowless: true,
 		}}
@@ -52,8 +53,8 @@ func (x *Index) ListFiles(request catalogclient.ListRequest) *catalogclient.List
 	return &selected.header
 }
 
-func (x *Index) recordCommitLocked(entry metastore.Entry) {
-	if entry.Tier != metastore.TierWriter {
+func (x *Index) recordCommitLocked(entry packmeta.Entry) {
+	if entry.Tier != packmeta.TierWriter {
 		return
 	}
 	for _, segment := range entry.LiveSegments {
@@ -67,7 +68,7 @@ func (x *Index) forgetCommits(snapshot int64) {
 	defer x.mutex.Unlock()
 	x.forgetReplacementsLocked(snapshot)
 	x.pins.startPeriod(snapshot)
-	snapshot, pinnedFloors := max(snapshot, x.commitsFloor), map[metastore.Stream]int64{}
+	snapshot, pinnedFloors := max(snapshot, x.commitsFloor), map[packmeta.Stream]int64{}
 	for _, snapshots := range x.pins.periods {
 		for stream := range snapshots {
 			if floor := max(x.getCommitsFloorLocked(stream), x.pins.getSnapshot(stream)); floor < snapshot {
@@ -76,7 +77,7 @@ func (x *Index) forgetCommits(snapshot int64) {
 		}
 	}
 	x.commitsFloor, x.pinnedFloors = snapshot, pinnedFloors
-	maps.DeleteFunc(x.returnRevisions, func(stream metastore.Stream, revision int64) bool { return revision <= x.getCommitsFloorLocked(stream) })
+	maps.DeleteFunc(x.returnRevisions, func(stream packmeta.Stream, revision int64) bool { return revision <= x.getCommitsFloorLocked(stream) })
 	for stream, files := range x.commits {
 		if files = skipThroughRevision(files, x.getCommitsFloorLocked(stream)); len(files) > 0 {
 			x.commits[stream] = files

@@ -15,7 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -33,14 +34,14 @@ type server struct {
 	replica     *Replica
 	freshness   Freshness
 	ingestWaits waitCounter
-	getView     func() *metastore.View
+	getView     func() *clusterview.View
 	// scheduler shares the CPU for encoding listings among tenants.
 	scheduler *fairqueue.Scheduler
 	listings  *prometheus.CounterVec
 }
 
 // Serve registers the catalog's handler and metrics on n. The caller runs replica and freshness.
-func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *metastore.View) {
+func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *clusterview.View) {
 	metrics := promauto.With(n.Metrics)
 	s := &server{
 		replica: replica, freshness: freshness, ingestWaits: waitCounter{counts: map[tenant.Ref]int{}}, getView: getView,
@@ -55,7 +56,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	addGauge("snapshot", "Newest applied snapshot.", nil, func() int64 { return replica.GetVersion().Snapshot })
 	addGauge("files", "Live Parquet files.", nil, func() int64 { return int64(replica.GetCounts().Files) })
 	addGauge("quarantined_records", "Acknowledged requests that a writer could not process.", nil, func() int64 { return int64(replica.GetCounts().Quarantined) })
-	for tier := range metastore.Tier(metastore.TierCount) {
+	for tier := range packmeta.Tier(packmeta.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
 	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)

@@ -13,7 +13,9 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 )
 
@@ -48,7 +50,7 @@ func TestSyncSharesOnlyReadsThatStartLater(t *testing.T) {
 		close(source.ReadGate)
 		synctest.Wait()
 		require.EqualValues(t, 1, finishedCount.Load(), "the later calls wait for the watch to reach snapshot 6")
-		source.Updates <- &metastore.EntryUpdate{Snapshot: 6}
+		source.Updates <- &packmeta.EntryUpdate{Snapshot: 6}
 		synctest.Wait()
 		require.EqualValues(t, 101, finishedCount.Load())
 		require.EqualValues(t, 2, source.ReadCount.Load())
@@ -84,16 +86,16 @@ func TestReplicaScansAgainAfterLosingHistory(t *testing.T) {
 	require.Equal(t, 1, replica.GetCounts().Files)
 }
 
-func serveReplica(t testing.TB, name string, replica *Replica) metastore.Node {
+func serveReplica(t testing.TB, name string, replica *Replica) clusterview.Node {
 	n := nodetest.Start(t, catalogclient.Role, name)
-	view := metastore.NewView(metastore.ViewContents{})
-	Serve(n, replica, freshness.NewTracker(freshness.Sources{}, nil), func() *metastore.View { return view })
-	return metastore.Node{Name: name, Role: catalogclient.Role, URL: n.URL, IsLive: true}
+	view := clusterview.NewView(clusterview.ViewContents{})
+	Serve(n, replica, freshness.NewTracker(freshness.Sources{}, nil), func() *clusterview.View { return view })
+	return clusterview.Node{Name: name, Role: catalogclient.Role, URL: n.URL, IsLive: true}
 }
 
-func newTestClient(t testing.TB, catalog metastore.Node) *catalogclient.Client {
-	view := metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{catalog}})
-	return catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *metastore.View { return view })
+func newTestClient(t testing.TB, catalog clusterview.Node) *catalogclient.Client {
+	view := clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{catalog}})
+	return catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *clusterview.View { return view })
 }
 
 func TestSnapshotBehindTheIndexFailsListings(t *testing.T) {
@@ -101,6 +103,6 @@ func TestSnapshotBehindTheIndexFailsListings(t *testing.T) {
 	replica := startReplica(t, source)
 	source.Snapshot.Store(5)
 	source.Updates <- nil
-	require.ErrorIs(t, replica.Sync(t.Context()), metastore.ErrRolledBack)
+	require.ErrorIs(t, replica.Sync(t.Context()), metaapi.ErrRolledBack)
 	require.EqualValues(t, 9, replica.GetVersion().Snapshot)
 }

@@ -8,10 +8,14 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
 // The record is specified in docs/formats/claim.md.
-const claimHorizonKey = recordPrefix + "claim-horizon"
+const claimHorizonKey = schema.RecordPrefix + "claim-horizon"
 
 // ClaimHorizon says which claims may be missing from the claim logs, so that writers must search the stored files. In the zero
 // value none is.
@@ -50,42 +54,42 @@ func (h ClaimHorizon) GetEarliestReceipt(sentTime int64) int64 {
 
 // PutClaimHorizon stores the horizon of claims that are about to be trimmed.
 func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration) error {
-	_, err := l.updateKeys(ctx, nil, func(readSet) ([]clientv3.Op, error) {
-		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, encodeValue(ClaimHorizon{ExpiredUntil: expiredUntil, Window: window}))}, nil
+	_, err := l.updateKeys(ctx, nil, func(etcdclient.ReadSet) ([]clientv3.Op, error) {
+		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, schema.EncodeValue(ClaimHorizon{ExpiredUntil: expiredUntil, Window: window}))}, nil
 	})
 	return err
 }
 
 // InitializeClaimHorizon stores a horizon unless there is one, so that writers disregard the losses that an earlier release has recorded.
 func (l *Leadership) InitializeClaimHorizon(ctx context.Context, now time.Time, window time.Duration) error {
-	_, err := l.updateKeys(ctx, []string{claimHorizonKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err := l.updateKeys(ctx, []string{claimHorizonKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[claimHorizonKey] != nil {
 			return nil, nil
 		}
-		return current.planPut(claimHorizonKey, encodeValue(ClaimHorizon{ExpiredUntil: now.Add(-window), Window: window, IsInitial: true})), nil
+		return current.PlanPut(claimHorizonKey, schema.EncodeValue(ClaimHorizon{ExpiredUntil: now.Add(-window), Window: window, IsInitial: true})), nil
 	})
 	return err
 }
 
 // ReadClaimHorizon returns the current horizon.
 func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHorizon, err error) {
-	response, err := c.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(lossesKey)}, nil)
+	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(schema.LossesKey)}, nil)
 	if err != nil {
 		return horizon, fmt.Errorf("read the claim horizon: %w", err)
 	}
-	if stored := getFirstResult(response, 0); stored != nil {
-		if horizon, err = decodeValue[ClaimHorizon](stored); err != nil {
+	if stored := etcdclient.GetFirstResult(response, 0); stored != nil {
+		if horizon, err = schema.DecodeValue[ClaimHorizon](stored); err != nil {
 			return horizon, err
 		}
 		if !horizon.IsInitial {
 			horizon.ExpiryRevision = stored.ModRevision
 		}
 	}
-	current := readSet{lossesKey: getFirstResult(response, 1)}
-	losses, err := current.decodeLosses()
+	storedLosses := etcdclient.GetFirstResult(response, 1)
+	losses, err := schema.DecodeLosses(storedLosses)
 	// The loss of a data partition counts too: it reuses offsets, so a retry can have the location in the claim of its stored copy.
-	if slices.ContainsFunc(losses, func(loss Loss) bool { return !loss.Time.Before(horizon.ExpiredUntil) }) {
-		horizon.LossRevision = current[lossesKey].ModRevision
+	if slices.ContainsFunc(losses, func(loss clusterview.Loss) bool { return !loss.Time.Before(horizon.ExpiredUntil) }) {
+		horizon.LossRevision = storedLosses.ModRevision
 	}
 	return horizon, err
 }

@@ -4,31 +4,29 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func startTestServer(t testing.TB) string {
-	return etcdtest.Start(t, MaxTransactionOperations, MaxRequestBytes, RegisterClockService)
+	return etcdtest.Start(t, metaapi.MaxTransactionOperations, metaapi.MaxRequestBytes, RegisterClockService)
 }
 
 // connectTestClient returns a client that prefers the first endpoint.
 func connectTestClient(t testing.TB, urls ...string) *Client {
 	client, err := NewClient(urls, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	client.preferredIndex.Store(0)
+	client.etcd.PreferredIndex.Store(0)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -41,77 +39,17 @@ func startTestClient(t *testing.T) (context.Context, *Client) {
 	return ctx, connectTestClient(t, startTestServer(t))
 }
 
-// stallingProxy forwards to a server, and can hold back either direction like a frozen member or a slow network.
-type stallingProxy struct {
-	url                 string
-	requests, responses stallGate
-}
-
-// stallGate blocks writes while it is stalled.
-type stallGate struct {
-	mutex     sync.RWMutex
-	isStalled atomic.Bool
-}
-
-func (g *stallGate) stall() {
-	g.isStalled.Store(true)
-	g.mutex.Lock()
-}
-
-func (g *stallGate) resume() {
-	if g.isStalled.Swap(false) {
-		g.mutex.Unlock()
-	}
-}
-
-func (g *stallGate) forward(destination, source net.Conn) {
-	defer destination.Close()
-	buffer := make([]byte, 32<<10)
-	for {
-		size, err := source.Read(buffer)
-		g.mutex.RLock()
-		g.mutex.RUnlock() //nolint:gocritic,staticcheck // Waits for resume.
-		if _, writeError := destination.Write(buffer[:size]); err != nil || writeError != nil {
-			return
-		}
-	}
-}
-
-func startStallingProxy(t *testing.T, targetURL string) *stallingProxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	p := &stallingProxy{url: "http://" + listener.Addr().String()}
-	t.Cleanup(func() {
-		listener.Close()
-		p.requests.resume()
-		p.responses.resume()
-	})
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			if server, err := net.Dial("tcp", strings.TrimPrefix(targetURL, "http://")); err == nil {
-				go p.requests.forward(server, client)
-				go p.responses.forward(client, server)
-			}
-		}
-	}()
-	return p
-}
-
 func TestStaleReadNeedsOnlyOneMember(t *testing.T) {
 	ctx, direct := startTestClient(t)
 	owner, err := direct.PutTenant(ctx, "acme", tenant.DefaultLimits())
 	require.NoError(t, err)
 	dashboard := Dashboard{ID: "main", Definition: []byte("{}")}
 	require.NoError(t, direct.PutDashboard(ctx, owner.Ref(), dashboard))
-	frozen := startStallingProxy(t, direct.endpoints[0].url)
-	frozen.responses.stall()
-	// One attempt after another would reach callTimeout before the last member.
-	client := connectTestClient(t, append(slices.Repeat([]string{frozen.url}, 12), direct.endpoints[0].url)...)
-	client.preferredIndex.Store(0)
+	frozen := etcdtest.StartStallingProxy(t, direct.etcd.Endpoints[0].URL)
+	frozen.Responses.Stall()
+	// One attempt after another would reach etcdclient.CallTimeout before the last member.
+	client := connectTestClient(t, append(slices.Repeat([]string{frozen.URL}, 12), direct.etcd.Endpoints[0].URL)...)
+	client.etcd.PreferredIndex.Store(0)
 	dashboards, err := client.ListDashboardsStale(ctx, owner.Ref())
 	require.NoError(t, err)
 	require.Equal(t, []Dashboard{dashboard}, dashboards)
@@ -119,8 +57,8 @@ func TestStaleReadNeedsOnlyOneMember(t *testing.T) {
 
 // connectWithLostReply returns a client whose next write is applied, but whose reply is lost, so that it retries.
 func connectWithLostReply(t *testing.T, direct *Client) *Client {
-	client := connectTestClient(t, direct.endpoints[0].url)
-	client.endpoints[0].kv = &replyLosingKV{KV: client.endpoints[0].kv}
+	client := connectTestClient(t, direct.etcd.Endpoints[0].URL)
+	client.etcd.Endpoints[0].KV = &replyLosingKV{KV: client.etcd.Endpoints[0].KV}
 	return client
 }
 
@@ -165,64 +103,26 @@ func (t *replyLosingTxn) Commit() (*clientv3.TxnResponse, error) {
 
 func TestCallsAndWatchesLeaveAFrozenMember(t *testing.T) {
 	ctx, direct := startTestClient(t)
-	proxy := startStallingProxy(t, direct.endpoints[0].url)
-	caller := connectTestClient(t, proxy.url, direct.endpoints[0].url)
-	watcher := connectTestClient(t, proxy.url, direct.endpoints[0].url).WatchView("")
+	proxy := etcdtest.StartStallingProxy(t, direct.etcd.Endpoints[0].URL)
+	caller := connectTestClient(t, proxy.URL, direct.etcd.Endpoints[0].URL)
+	watcher := connectTestClient(t, proxy.URL, direct.etcd.Endpoints[0].URL).WatchView("")
 	_, err := watcher.Refresh(ctx)
 	require.NoError(t, err)
 
-	proxy.responses.stall()
-	defer proxy.responses.resume()
+	proxy.Responses.Stall()
+	defer proxy.Responses.Resume()
 	_, err = caller.PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)
-	require.Equal(t, 1, caller.getPreferredEndpoint().index)
-	_, err = watcher.WaitUntil(ctx, func(view *View) bool { return view.GetTenantCount() == 1 })
+	require.EqualValues(t, 1, caller.etcd.PreferredIndex.Load())
+	_, err = watcher.WaitUntil(ctx, func(view *clusterview.View) bool { return view.GetTenantCount() == 1 })
 	require.NoError(t, err)
-}
-
-func TestUnreachableStoreIsUnavailable(t *testing.T) {
-	ctx, direct := startTestClient(t)
-	proxy := startStallingProxy(t, direct.endpoints[0].url)
-	proxy.requests.stall()
-	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	_, err := connectTestClient(t, proxy.url).ReadRevision(ctx)
-	require.ErrorIs(t, err, ErrUnavailable)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-}
-
-func TestDelayedCreationDoesNotUndoADeletion(t *testing.T) {
-	ctx, client := startTestClient(t)
-	keys := []string{tenantPrefix + "acme"}
-	read, err := client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(keys[0])}, nil)
-	require.NoError(t, err)
-	current, comparisons := buildReadSet(keys, read)
-
-	_, err = client.PutTenant(ctx, "acme", tenant.Limits{})
-	require.NoError(t, err)
-	require.NoError(t, client.DeleteTenant(ctx, "acme"))
-	delayed, err := client.runTransaction(ctx, comparisons, current.planPut(keys[0], "delayed"), nil)
-	require.NoError(t, err)
-	require.False(t, delayed.Succeeded)
-}
-
-func TestWatchReportsCompactedHistory(t *testing.T) {
-	ctx, client := startTestClient(t)
-	var last tenant.Tenant
-	for _, id := range []string{"a", "b", "c"} {
-		last, _ = client.PutTenant(ctx, id, tenant.Limits{})
-	}
-	_, err := client.endpoints[0].kv.Compact(ctx, int64(last.Incarnation))
-	require.NoError(t, err)
-	err = client.watchPrefix(ctx, configPrefix, int64(last.Incarnation)-2, false, nil, func([]*mvccpb.Event, int64) error { return nil })
-	require.ErrorIs(t, err, ErrCompacted)
 }
 
 func TestFindHistoryStart(t *testing.T) {
 	ctx, client := startTestClient(t)
-	kv := client.endpoints[0].kv
+	kv := client.etcd.Endpoints[0].KV
 	var revisions []int64
-	for _, key := range []string{entryHeadKey, "unrelated", "unrelated", entryHeadKey} {
+	for _, key := range []string{schema.EntryHeadKey, "unrelated", "unrelated", schema.EntryHeadKey} {
 		response, err := kv.Put(ctx, key, "")
 		require.NoError(t, err)
 		revisions = append(revisions, response.Header.Revision)

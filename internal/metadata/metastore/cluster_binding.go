@@ -15,13 +15,13 @@ import (
 	"github.com/google/renameio/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
-
-// StorageIDRecordName names the record of the cluster's random ID. The first controller writes it, and a restore keeps it.
-const StorageIDRecordName = "storage-id"
 
 // minMatchingIDBytes is half of a storage ID. Two random IDs have that many equal bytes with a probability below 10^-12.
 const minMatchingIDBytes = 13
@@ -66,7 +66,7 @@ func countEqualBytes(a, b []byte) (count int) {
 // BindToCluster makes n fail if its data directory belongs to another cluster. REQUIRES: no watcher or registration has started.
 func (c *Client) BindToCluster(n *node.Node) error {
 	c.binding.node = n
-	path := filepath.Join(n.DataDirectory, StorageIDRecordName)
+	path := filepath.Join(n.DataDirectory, metaapi.StorageIDRecordName)
 	if saved, err := os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if partialIDPattern.Match(saved) { // Any other file counts as missing, as on an empty disk.
@@ -76,9 +76,9 @@ func (c *Client) BindToCluster(n *node.Node) error {
 			return nil
 		}
 	}
-	c.startBackground(context.Background(), func(ctx context.Context) {
+	c.etcd.StartBackground(context.Background(), func(ctx context.Context) {
 		for isRunning := true; isRunning; isRunning = retry.Sleep(ctx, time.Second) {
-			if isSaved, err := c.saveStorageID(ctx, path); err != nil && !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+			if isSaved, err := c.saveStorageID(ctx, path); err != nil && !errors.Is(err, metaapi.ErrUnavailable) && ctx.Err() == nil {
 				c.logger.Warn("cannot save the cluster's storage ID", "path", path, "error", err)
 			} else if isSaved {
 				return
@@ -96,17 +96,17 @@ type storeIdentity struct {
 }
 
 func (c *connection) readStoreIdentity(ctx context.Context) (identity storeIdentity, err error) {
-	response, err := c.runTransaction(ctx, nil, []clientv3.Op{
-		clientv3.OpGet(recordPrefix + StorageIDRecordName), clientv3.OpGet(haltedKey), clientv3.OpGet(restoreKey),
-		clientv3.OpGet(tenantPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)),
+	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{
+		clientv3.OpGet(schema.RecordPrefix + metaapi.StorageIDRecordName), clientv3.OpGet(schema.HaltedKey), clientv3.OpGet(schema.RestoreKey),
+		clientv3.OpGet(schema.TenantPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)),
 	}, nil)
 	if err != nil {
 		return identity, err
 	}
-	identity.isProvisional = getFirstResult(response, 1) != nil || getFirstResult(response, 2) != nil
-	identity.hasTenants = getFirstResult(response, 3) != nil
-	if stored := getFirstResult(response, 0); stored != nil {
-		identity.storageID, err = decodeBytes(stored)
+	identity.isProvisional = etcdclient.GetFirstResult(response, 1) != nil || etcdclient.GetFirstResult(response, 2) != nil
+	identity.hasTenants = etcdclient.GetFirstResult(response, 3) != nil
+	if stored := etcdclient.GetFirstResult(response, 0); stored != nil {
+		identity.storageID, err = schema.DecodeBytes(stored)
 	}
 	return identity, err
 }
@@ -139,12 +139,9 @@ func (c *connection) checkClusterBinding(ctx context.Context) error {
 	savedID, _, _ := bytes.Cut(*saved, []byte("\n"))
 	mismatch := fmt.Sprintf("the --data-dir of %s belongs to the cluster %q, and the metastore to the cluster %q", n.Name, savedID, identity.storageID)
 	if !identity.hasTenants {
-		return c.haltUnconditionally(ctx, mismatch)
+		return c.etcd.HaltUnconditionally(ctx, mismatch)
 	}
 	err = fmt.Errorf("%s: correct --metastore, restore the metastore, or empty %s to join that cluster", mismatch, n.DataDirectory)
 	n.Fail(err)
 	return err
 }
-
-// OwnerPrefix + the cluster's storage ID names an object that marks the bucket as this cluster's.
-const OwnerPrefix = "owners/"

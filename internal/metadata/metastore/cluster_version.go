@@ -4,83 +4,59 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-// The cluster version only rises.
-//
-// Invariant: every node that has not stopped cleanly supports it. A registration compares the version's key, and a raise compares
-// the records of all nodes.
-const (
-	clusterVersionKey = configPrefix + "version"
-	// clusterVersionHeader does not follow valueFormatVersion, so that every release can read why it must not run.
-	clusterVersionHeader = "\x01"
-	// firstClusterVersion is that of a cluster that is older than the key. Its nodes cannot read what this release writes, so
-	// it ends with a stop of all nodes and not with a raise by the operator.
-	firstClusterVersion = 1
-)
-
 var errFirstClusterVersion = errors.New("the cluster has version 1, whose nodes cannot read what this release writes")
 
-func encodeClusterVersion(version int) string { return clusterVersionHeader + strconv.Itoa(version) }
-
-func decodeClusterVersion(stored *mvccpb.KeyValue) (int, error) {
-	if stored == nil {
-		return firstClusterVersion, nil
-	}
-	version, err := strconv.Atoi(strings.TrimPrefix(string(stored.Value), clusterVersionHeader))
-	if err != nil {
-		return 0, newDecodeError(stored, err)
-	}
-	return version, nil
-}
-
 // checkClusterVersion fails if this release cannot join the cluster, or must call endFirstClusterVersion first.
-// REQUIRES: s includes clusterVersionKey.
-func (s readSet) checkClusterVersion() error {
-	version, err := decodeClusterVersion(s[clusterVersionKey])
+// stored is the value of schema.ClusterVersionKey, or nil.
+func checkClusterVersion(stored *mvccpb.KeyValue) error {
+	version, err := schema.DecodeClusterVersion(stored)
 	if err != nil {
 		return err
 	}
-	if version == firstClusterVersion {
+	if version == clusterview.FirstClusterVersion {
 		return errFirstClusterVersion
 	}
 	return release.CheckClusterVersion(version)
 }
 
-// requireSupportedClusterVersion ends firstClusterVersion, and returns the version after that if this release serves it.
+// requireSupportedClusterVersion ends clusterview.FirstClusterVersion, and returns the version after that if this release serves it.
 func (c *connection) requireSupportedClusterVersion(ctx context.Context) (version int, err error) {
 	if err := c.endFirstClusterVersion(ctx); err != nil {
 		return 0, err
 	}
-	_, err = c.updateKeys(ctx, []string{clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) {
-		version, _ = decodeClusterVersion(current[clusterVersionKey]) // The check returns the error.
-		return nil, current.checkClusterVersion()
+	_, err = c.etcd.UpdateKeys(ctx, []string{schema.ClusterVersionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		version, _ = schema.DecodeClusterVersion(current[schema.ClusterVersionKey]) // The check returns the error.
+		return nil, checkClusterVersion(current[schema.ClusterVersionKey])
 	})
 	return version, err
 }
 
-// endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version are outdated. It fails while
+// endFirstClusterVersion raises clusterview.FirstClusterVersion by one, after which the nodes of that version are outdated. It fails while
 // any has a session. No other node has one at that version. A cluster without a version and partitions is new, and gets the newest.
 func (c *connection) endFirstClusterVersion(ctx context.Context) error {
-	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(sessionPrefix, clientv3.WithPrefix()), clientv3.OpGet(nextPartitionKey)}
-	response, err := c.runTransaction(ctx, nil, reads, nil)
+	reads := []clientv3.Op{clientv3.OpGet(schema.ClusterVersionKey), clientv3.OpGet(schema.SessionPrefix, clientv3.WithPrefix()), clientv3.OpGet(schema.NextPartitionKey)}
+	response, err := c.etcd.RunTransaction(ctx, nil, reads, nil)
 	for err == nil {
-		if version, err := decodeClusterVersion(getFirstResult(response, 0)); err != nil || version != firstClusterVersion {
+		if version, err := schema.DecodeClusterVersion(etcdclient.GetFirstResult(response, 0)); err != nil || version != clusterview.FirstClusterVersion {
 			c.setWaitReason(nil)
 			return err
 		}
 		var liveNames []string
 		for _, stored := range response.Responses[1].GetResponseRange().GetKvs() {
-			liveNames = append(liveNames, string(stored.Key[len(sessionPrefix):]))
+			liveNames = append(liveNames, string(stored.Key[len(schema.SessionPrefix):]))
 		}
 		if len(liveNames) > 0 {
 			err := fmt.Errorf("%w: stop %.1000s", errFirstClusterVersion, strings.Join(liveNames, ", "))
@@ -88,11 +64,11 @@ func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 			return err
 		}
 		c.setWaitReason(nil)
-		nextVersion := firstClusterVersion + 1
-		if getFirstResult(response, 0) == nil && getFirstResult(response, 2) == nil {
+		nextVersion := clusterview.FirstClusterVersion + 1
+		if etcdclient.GetFirstResult(response, 0) == nil && etcdclient.GetFirstResult(response, 2) == nil {
 			nextVersion = release.MaxClusterVersion
 		}
-		response, err = c.putClusterVersion(ctx, firstClusterVersion, nextVersion, sessionPrefix, response.Header.Revision, reads)
+		response, err = c.putClusterVersion(ctx, clusterview.FirstClusterVersion, nextVersion, schema.SessionPrefix, response.Header.Revision, reads)
 		if err == nil && response.Succeeded {
 			return nil
 		}
@@ -111,30 +87,22 @@ func (c *connection) waitForFirstClusterVersionEnd(ctx context.Context) error {
 	}
 }
 
-// GetClusterVersion returns ClusterVersion, or firstClusterVersion for a cluster that has partitions and is older than clusterVersionKey.
-func (v *View) GetClusterVersion() int {
-	if v.ClusterVersion == 0 && len(v.Partitions) > 0 {
-		return firstClusterVersion
-	}
-	return v.ClusterVersion
-}
-
 // CheckSavedClusterVersion fails if the saved view has a cluster version that this release does not serve, unless the metastore
 // now has one that it does. A node calls it before it opens its data, since it does not wait for its registration.
-// If the saved version is firstClusterVersion, it waits until that has ended.
+// If the saved version is clusterview.FirstClusterVersion, it waits until that has ended.
 func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
 	version := w.GetView().GetClusterVersion()
 	if version == 0 || release.CheckClusterVersion(version) == nil {
 		return nil
 	}
-	if version == firstClusterVersion {
+	if version == clusterview.FirstClusterVersion {
 		if err := w.client.waitForFirstClusterVersionEnd(ctx); err != nil {
 			return err
 		}
 		version++
 	}
-	if response, err := w.client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(clusterVersionKey)}, nil); err == nil {
-		if version, err = decodeClusterVersion(getFirstResult(response, 0)); err != nil {
+	if response, err := w.client.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(schema.ClusterVersionKey)}, nil); err == nil {
+		if version, err = schema.DecodeClusterVersion(etcdclient.GetFirstResult(response, 0)); err != nil {
 			return err
 		}
 	}
@@ -144,12 +112,12 @@ func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
 // RaiseClusterVersion raises the cluster version by one, to version, if every node supports that. It causes an election of the
 // controller, and can be repeated.
 func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
-	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(nodePrefix, clientv3.WithPrefix())}
-	response, err := c.runTransaction(ctx, nil, reads, nil)
+	reads := []clientv3.Op{clientv3.OpGet(schema.ClusterVersionKey), clientv3.OpGet(schema.NodePrefix, clientv3.WithPrefix())}
+	response, err := c.etcd.RunTransaction(ctx, nil, reads, nil)
 	for err == nil {
-		current, decodeErr := decodeClusterVersion(getFirstResult(response, 0))
+		current, decodeErr := schema.DecodeClusterVersion(etcdclient.GetFirstResult(response, 0))
 		if decodeErr != nil || version == current {
 			return decodeErr
 		}
@@ -159,7 +127,7 @@ func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
 		if err := checkNodesSupport(response.Responses[1].GetResponseRange().GetKvs(), version); err != nil {
 			return err
 		}
-		response, err = c.putClusterVersion(ctx, current, version, nodePrefix, response.Header.Revision, reads)
+		response, err = c.putClusterVersion(ctx, current, version, schema.NodePrefix, response.Header.Revision, reads)
 		if err == nil && response.Succeeded {
 			return nil
 		}
@@ -170,22 +138,22 @@ func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
 // putClusterVersion ends the controller's term, and then replaces the version previous by next. If the version or a key under prefix has
 // changed after revision, or a candidate was faster, it runs reads instead.
 func (c *connection) putClusterVersion(ctx context.Context, previous, next int, prefix string, revision int64, reads []clientv3.Op) (*clientv3.TxnResponse, error) {
-	termKey := selectElectionKey(previous)
-	response, err := c.readKeys(ctx, termKey)
+	termKey := schema.SelectElectionKey(previous)
+	response, err := c.etcd.ReadKeys(ctx, termKey)
 	if err != nil {
 		return nil, err
 	}
 	for _, term := range response.Kvs {
 		if term.CreateRevision <= revision { // A later term can belong to the next version.
-			c.revokeLease(ctx, clientv3.LeaseID(term.Lease))
+			c.etcd.RevokeLease(ctx, clientv3.LeaseID(term.Lease))
 		}
 	}
-	writes := []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(next))}
-	if selectElectionKey(next) != termKey {
-		writes = append(writes, clientv3.OpPut(termKey, encodeValue("")))
+	writes := []clientv3.Op{clientv3.OpPut(schema.ClusterVersionKey, schema.EncodeClusterVersion(next))}
+	if schema.SelectElectionKey(next) != termKey {
+		writes = append(writes, clientv3.OpPut(termKey, schema.EncodeValue("")))
 	}
-	return c.runTransaction(ctx, []clientv3.Cmp{
-		clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", revision+1),
+	return c.etcd.RunTransaction(ctx, []clientv3.Cmp{
+		clientv3.Compare(clientv3.ModRevision(schema.ClusterVersionKey), "<", revision+1),
 		clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix(),
 		clientv3.Compare(clientv3.CreateRevision(termKey), "=", 0),
 	}, writes, reads)
@@ -195,7 +163,7 @@ func (c *connection) putClusterVersion(ctx context.Context, previous, next int, 
 func checkNodesSupport(records []*mvccpb.KeyValue, version int) error {
 	var outdated []string
 	for _, stored := range records {
-		record, err := decodeValue[Node](stored)
+		record, err := schema.DecodeValue[clusterview.Node](stored)
 		if err != nil {
 			return err
 		}

@@ -7,18 +7,23 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
 
 // MaxCommitAdvances is the maximum number of partitions in one commit.
-const MaxCommitAdvances = MaxTransactionOperations/2 - 8
+const MaxCommitAdvances = metaapi.MaxTransactionOperations/2 - 8
 
 // Advance moves the committed position of one partition.
 type Advance struct {
 	Partition uint32
 	// Epoch is the partition's epoch when it was assigned to this writer.
 	Epoch          uint64
-	Previous, Next Position
+	Previous, Next clusterview.Position
 	// Generation is that of the records: see queue.ReadResult. It is stored unless IsGenerationStored says that an earlier commit has.
 	Generation         uint64
 	IsGenerationStored bool
@@ -29,7 +34,7 @@ type Commit struct {
 	// Lease is the lease in the pack's object name. It is ignored without a pack.
 	Lease *UploadLease
 	// Pack is nil if the ranges produced no rows, for example because all were duplicates.
-	Pack     *Pack
+	Pack     *packmeta.Pack
 	Advances []Advance
 	// ClaimRevision, unless it is 0, precedes the claims of the records. A later loss rejects the commit: a retry may have won a lost claim
 	// since, and found no stored copy.
@@ -42,7 +47,7 @@ type RejectedCommitError struct {
 	// FencedPartitions lists the partitions that have another epoch or were deleted.
 	FencedPartitions []uint32
 	// Positions holds the committed position of each other partition of the commit, from which the writer resumes.
-	Positions map[uint32]Position
+	Positions map[uint32]clusterview.Position
 }
 
 // Error implements error.
@@ -56,9 +61,9 @@ func (e *RejectedCommitError) Error() string {
 // Unwrap returns ErrFenced or ErrConflict.
 func (e *RejectedCommitError) Unwrap() error {
 	if len(e.FencedPartitions) > 0 {
-		return ErrFenced
+		return metaapi.ErrFenced
 	}
-	return ErrConflict
+	return metaapi.ErrConflict
 }
 
 // CommitPack adds the pack's entry and advances every position in one transaction, which compares each partition's
@@ -75,32 +80,32 @@ func (e *RejectedCommitError) Unwrap() error {
 //   - ErrFull: repeat the call later.
 func (c PartitionStore) CommitPack(ctx context.Context, commit Commit) (int64, error) {
 	if err := commit.validate(); err != nil {
-		return 0, newInvalidError("invalid_commit", err)
+		return 0, metaapi.NewInvalidError("invalid_commit", err)
 	}
 	comparisons, writes, reads := commit.buildTransaction()
 	if commit.Pack != nil {
-		puts, err := buildPackPuts(commit.Pack)
+		puts, err := schema.BuildPackPuts(commit.Pack)
 		if err != nil {
-			return 0, newInvalidError("invalid_commit", err)
+			return 0, metaapi.NewInvalidError("invalid_commit", err)
 		}
 		writes = append(writes, puts...)
 	}
 	for {
 		if err := failpoint.Hit("metastore/before-commit"); err != nil {
-			return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return 0, fmt.Errorf("%w: %w", metaapi.ErrUnavailable, err)
 		}
-		response, err := c.runTransaction(ctx, comparisons, writes, nil)
+		response, err := c.etcd.RunTransaction(ctx, comparisons, writes, nil)
 		if err != nil {
 			return 0, err
 		}
 		if err := failpoint.Hit("metastore/after-commit"); err != nil {
-			return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return 0, fmt.Errorf("%w: %w", metaapi.ErrUnavailable, err)
 		}
 		if response.Succeeded {
 			return response.Header.Revision, nil
 		}
 		// The diagnosis is a separate read, which keeps it out of the Raft log of every successful commit.
-		if response, err = c.runTransaction(ctx, nil, reads, nil); err != nil {
+		if response, err = c.etcd.RunTransaction(ctx, nil, reads, nil); err != nil {
 			return 0, err
 		}
 		if err := commit.diagnoseFailure(response); !errors.Is(err, errCommitPossible) {
@@ -109,7 +114,7 @@ func (c PartitionStore) CommitPack(ctx context.Context, commit Commit) (int64, e
 	}
 }
 
-// ErrLossSinceClaims rejects a commit whose ClaimRevision precedes a [Loss].
+// ErrLossSinceClaims rejects a commit whose ClaimRevision precedes a [clusterview.Loss].
 var ErrLossSinceClaims = errors.New("a loss of records was recorded after the claims of the commit")
 
 // errCommitPossible means that the cause of a failed comparison has passed: the store is no longer full.
@@ -127,7 +132,7 @@ func (c *Commit) validate() error {
 	if c.Pack == nil {
 		return nil
 	}
-	if leaseID, err := ParseObjectLease(c.Pack.Object); err == nil && (c.Lease == nil || c.Lease.ID != leaseID) {
+	if leaseID, err := packmeta.ParseObjectLease(c.Pack.Object); err == nil && (c.Lease == nil || c.Lease.ID != leaseID) {
 		return fmt.Errorf("object %s carries lease %d, which is not the commit's lease", c.Pack.Object, leaseID)
 	}
 	return nil
@@ -137,16 +142,16 @@ func (c *Commit) validate() error {
 // pack, the lease and the full flag, and last the losses.
 func (c *Commit) buildTransaction() (comparisons []clientv3.Cmp, writes, reads []clientv3.Op) {
 	for _, advance := range c.Advances {
-		epochKey, positionKey := formatPartitionKey(epochPrefix, advance.Partition), formatPartitionKey(positionPrefix, advance.Partition)
+		epochKey, positionKey := schema.FormatPartitionKey(schema.EpochPrefix, advance.Partition), schema.FormatPartitionKey(schema.PositionPrefix, advance.Partition)
 		if !failpoint.IsSet("disable/fencing") {
-			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(epochKey), "=", encodeValue(advance.Epoch)))
+			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(epochKey), "=", schema.EncodeValue(advance.Epoch)))
 		}
 		if !failpoint.IsSet("disable/offset-comparison") {
-			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(positionKey), "=", encodePosition(advance.Previous)))
+			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(positionKey), "=", schema.EncodePosition(advance.Previous)))
 		}
-		writes = append(writes, clientv3.OpPut(positionKey, encodePosition(advance.Next)))
+		writes = append(writes, clientv3.OpPut(positionKey, schema.EncodePosition(advance.Next)))
 		if !advance.IsGenerationStored {
-			writes = append(writes, clientv3.OpPut(formatGenerationKey(advance.Partition, advance.Generation), encodeBytes(nil)))
+			writes = append(writes, clientv3.OpPut(formatGenerationKey(advance.Partition, advance.Generation), schema.EncodeBytes(nil)))
 		}
 		reads = append(reads, clientv3.OpGet(epochKey), clientv3.OpGet(positionKey))
 	}
@@ -154,27 +159,27 @@ func (c *Commit) buildTransaction() (comparisons []clientv3.Cmp, writes, reads [
 		if !failpoint.IsSet("disable/fencing") {
 			comparisons = append(comparisons, c.Lease.buildComparison())
 		}
-		comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(fullKey), "=", 0))
-		reads = append(reads, clientv3.OpGet(formatUploadFenceKey(c.Lease.ID)), clientv3.OpGet(fullKey))
+		comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(schema.FullKey), "=", 0))
+		reads = append(reads, clientv3.OpGet(formatUploadFenceKey(c.Lease.ID)), clientv3.OpGet(schema.FullKey))
 	}
 	if c.ClaimRevision > 0 {
-		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(lossesKey), "<", c.ClaimRevision+1))
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(schema.LossesKey), "<", c.ClaimRevision+1))
 	}
-	return comparisons, writes, append(reads, clientv3.OpGet(lossesKey))
+	return comparisons, writes, append(reads, clientv3.OpGet(schema.LossesKey))
 }
 
 // diagnoseFailure explains a failed comparison from the reads of buildTransaction. It returns nil if the ranges are
 // already committed.
 func (c *Commit) diagnoseFailure(response *clientv3.TxnResponse) error {
-	rejection := &RejectedCommitError{Positions: make(map[uint32]Position, len(c.Advances))}
+	rejection := &RejectedCommitError{Positions: make(map[uint32]clusterview.Position, len(c.Advances))}
 	var pendingCount, appliedCount int
 	for index, advance := range c.Advances {
-		storedEpoch, storedPosition := getFirstResult(response, 2*index), getFirstResult(response, 2*index+1)
-		if storedPosition == nil || string(storedEpoch.GetValue()) != encodeValue(advance.Epoch) {
+		storedEpoch, storedPosition := etcdclient.GetFirstResult(response, 2*index), etcdclient.GetFirstResult(response, 2*index+1)
+		if storedPosition == nil || string(storedEpoch.GetValue()) != schema.EncodeValue(advance.Epoch) {
 			rejection.FencedPartitions = append(rejection.FencedPartitions, advance.Partition)
 			continue
 		}
-		position, err := decodePosition(storedPosition)
+		position, err := schema.DecodePosition(storedPosition)
 		if err != nil {
 			return err
 		}
@@ -188,7 +193,7 @@ func (c *Commit) diagnoseFailure(response *clientv3.TxnResponse) error {
 	}
 	var leaseError error
 	if c.Pack != nil {
-		leaseError = c.Lease.checkExists(getFirstResult(response, 2*len(c.Advances)))
+		leaseError = c.Lease.checkExists(etcdclient.GetFirstResult(response, 2*len(c.Advances)))
 	}
 	switch {
 	case appliedCount == len(c.Advances):
@@ -197,10 +202,10 @@ func (c *Commit) diagnoseFailure(response *clientv3.TxnResponse) error {
 		return rejection
 	case leaseError != nil:
 		return leaseError
-	case c.ClaimRevision > 0 && getFirstResult(response, len(response.Responses)-1).GetModRevision() > c.ClaimRevision:
+	case c.ClaimRevision > 0 && etcdclient.GetFirstResult(response, len(response.Responses)-1).GetModRevision() > c.ClaimRevision:
 		return ErrLossSinceClaims
-	case c.Pack != nil && getFirstResult(response, 2*len(c.Advances)+1) != nil:
-		return ErrFull
+	case c.Pack != nil && etcdclient.GetFirstResult(response, 2*len(c.Advances)+1) != nil:
+		return metaapi.ErrFull
 	}
 	return errCommitPossible
 }

@@ -13,6 +13,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 var commitSeedCount = flag.Uint64("seeds", 300, "number of seeds of the commit protocol simulation")
@@ -67,8 +72,8 @@ func (w *commitWorld) reportViolation(format string, arguments ...any) {
 	}
 }
 
-func (w *commitWorld) getPosition(partition uint32) Position {
-	position, err := decodePosition(&mvccpb.KeyValue{Value: []byte(w.values[formatPartitionKey(positionPrefix, partition)])})
+func (w *commitWorld) getPosition(partition uint32) clusterview.Position {
+	position, err := schema.DecodePosition(&mvccpb.KeyValue{Value: []byte(w.values[schema.FormatPartitionKey(schema.PositionPrefix, partition)])})
 	if err != nil {
 		panic(err)
 	}
@@ -78,7 +83,7 @@ func (w *commitWorld) getPosition(partition uint32) Position {
 func (w *commitWorld) assignPartition(partition uint32) {
 	p := &w.partitions[partition]
 	p.owner, p.epoch = w.random.IntN(modelWriterCount), p.epoch+1
-	w.values[formatPartitionKey(epochPrefix, partition)] = encodeValue(p.epoch)
+	w.values[schema.FormatPartitionKey(schema.EpochPrefix, partition)] = schema.EncodeValue(p.epoch)
 }
 
 func (w *commitWorld) evaluateComparison(comparison *pb.Compare) bool {
@@ -149,13 +154,13 @@ func (w *commitWorld) uploadPack(writer *modelWriter) {
 	for index := range writer.cursors {
 		cursor := &writer.cursors[index]
 		if backlog := uint64(len(w.partitions[cursor.Partition].storedCounts)) - cursor.Next.Offset; backlog > 0 && w.random.IntN(4) > 0 {
-			cursor.Previous, cursor.Next = cursor.Next, Position{Offset: cursor.Next.Offset + 1 + w.random.Uint64N(backlog)}
+			cursor.Previous, cursor.Next = cursor.Next, clusterview.Position{Offset: cursor.Next.Offset + 1 + w.random.Uint64N(backlog)}
 			advances = append(advances, *cursor)
 		}
 	}
 	if len(advances) > 0 {
 		w.lastID++
-		commit := Commit{Lease: &UploadLease{ID: w.lastID}, Pack: &Pack{Object: fmt.Sprint(w.lastID)}, Advances: advances}
+		commit := Commit{Lease: &UploadLease{ID: w.lastID}, Pack: &packmeta.Pack{Object: fmt.Sprint(w.lastID)}, Advances: advances}
 		w.values[formatUploadFenceKey(w.lastID)], w.objects[commit.Pack.Object] = "", w.lastID
 		writer.pending = append(writer.pending, &modelAttempt{Commit: commit})
 	}
@@ -180,7 +185,7 @@ func (w *commitWorld) advanceCommit(writer *modelWriter) {
 		err = w.diagnoseFailure(attempt.Commit)
 	}
 	switch {
-	case errors.Is(err, errCommitPossible), errors.Is(err, ErrFull):
+	case errors.Is(err, errCommitPossible), errors.Is(err, metaapi.ErrFull):
 		writer.pending[0] = &modelAttempt{Commit: attempt.Commit}
 	case err != nil:
 		w.restartWriter(writer)
@@ -203,9 +208,9 @@ func (w *commitWorld) injectFault(writer *modelWriter) {
 	case 1:
 		w.restartWriter(writer)
 	case 2:
-		w.values[fullKey] = ""
+		w.values[schema.FullKey] = ""
 	case 3:
-		delete(w.values, fullKey)
+		delete(w.values, schema.FullKey)
 	default: // The lease expires, and garbage collection deletes its uncommitted object.
 		delete(w.values, formatUploadFenceKey(recentID))
 		delete(w.objects, fmt.Sprint(recentID))
@@ -233,12 +238,12 @@ func (w *commitWorld) runStep(writer *modelWriter, hasFaults bool) {
 func simulateCommits(seed uint64, ignoredPrefix string) error {
 	w := &commitWorld{random: rand.New(rand.NewPCG(seed, 0)), ignoredPrefix: ignoredPrefix, values: map[string]string{}, objects: map[string]int64{}}
 	for partition := range uint32(modelPartitionCount) {
-		w.values[formatPartitionKey(positionPrefix, partition)] = encodePosition(Position{})
+		w.values[schema.FormatPartitionKey(schema.PositionPrefix, partition)] = schema.EncodePosition(clusterview.Position{})
 		w.assignPartition(partition)
 	}
 	var writers [modelWriterCount]modelWriter
 	for _, hasFaults := range []bool{true, false} {
-		delete(w.values, fullKey)
+		delete(w.values, schema.FullKey)
 		for index := range writers {
 			writers[index].index = index
 			w.restartWriter(&writers[index])
@@ -262,7 +267,7 @@ func TestCommitSimulation(t *testing.T) {
 }
 
 func TestCommitSimulationDetectsEachMissingComparison(t *testing.T) {
-	for prefix, expected := range map[string]string{epochPrefix: "in epoch", positionPrefix: "is stored", uploadFencePrefix: "after its deletion"} {
+	for prefix, expected := range map[string]string{schema.EpochPrefix: "in epoch", schema.PositionPrefix: "is stored", schema.UploadFencePrefix: "after its deletion"} {
 		isDetected := false
 		for seed := uint64(0); seed < 100 && !isDetected; seed++ {
 			err := simulateCommits(seed, prefix)

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -14,7 +17,7 @@ type commitFixture struct {
 	*Client
 	ctx        context.Context
 	leadership *Leadership
-	partitions []Partition
+	partitions []clusterview.Partition
 	leases     *UploadLeases
 }
 
@@ -22,7 +25,7 @@ func newCommitFixture(t *testing.T, partitionCount int) *commitFixture {
 	ctx, client := startTestClient(t)
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	partitions, err := leadership.CreatePartitions(ctx, make([]Partition, partitionCount)...)
+	partitions, err := leadership.CreatePartitions(ctx, make([]clusterview.Partition, partitionCount)...)
 	require.NoError(t, err)
 	return &commitFixture{Client: client, ctx: ctx, leadership: leadership, partitions: partitions, leases: client.NewUploadLeases(ctx)}
 }
@@ -31,9 +34,9 @@ func newCommitFixture(t *testing.T, partitionCount int) *commitFixture {
 func (f *commitFixture) buildCommit(t *testing.T, previous, next uint64) Commit {
 	lease, err := f.leases.Acquire(f.ctx)
 	require.NoError(t, err)
-	commit := Commit{Lease: lease, Pack: &Pack{Object: lease.NewObjectName(), Size: 1, Segments: []Segment{{Size: 1}}}}
+	commit := Commit{Lease: lease, Pack: &packmeta.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []packmeta.Segment{{Size: 1}}}}
 	for _, p := range f.partitions {
-		commit.Advances = append(commit.Advances, Advance{Partition: p.ID, Epoch: p.Epoch, Previous: Position{previous, 7 * previous}, Next: Position{next, 7 * next}})
+		commit.Advances = append(commit.Advances, Advance{Partition: p.ID, Epoch: p.Epoch, Previous: clusterview.Position{Offset: previous, Checksum: 7 * previous}, Next: clusterview.Position{Offset: next, Checksum: 7 * next}})
 	}
 	return commit
 }
@@ -43,7 +46,7 @@ func (f *commitFixture) requireState(t *testing.T, offset uint64, packCount int)
 	positions, _, err := f.ListPositions(f.ctx)
 	require.NoError(t, err)
 	for _, p := range f.partitions {
-		require.Equal(t, Position{offset, 7 * offset}, positions[p.ID])
+		require.Equal(t, clusterview.Position{Offset: offset, Checksum: 7 * offset}, positions[p.ID])
 	}
 	entries, err := f.ScanEntries(f.ctx)
 	require.NoError(t, err)
@@ -54,7 +57,7 @@ func TestCommitOfManyPartitionsAndSegments(t *testing.T) {
 	f := newCommitFixture(t, 500)
 	commit := f.buildCommit(t, 0, 5)
 	for index := range 12_000 {
-		commit.Pack.Segments = append(commit.Pack.Segments, Segment{Tenant: tenant.Ref{ID: "tenant", Incarnation: uint64(index)}})
+		commit.Pack.Segments = append(commit.Pack.Segments, packmeta.Segment{Tenant: tenant.Ref{ID: "tenant", Incarnation: uint64(index)}})
 	}
 	_, err := f.CommitPack(f.ctx, commit)
 	require.NoError(t, err)
@@ -74,15 +77,15 @@ func TestRepeatedAndDelayedCommitsAreHarmless(t *testing.T) {
 	require.NoError(t, err, "the same ranges are already committed")
 
 	_, err = f.CommitPack(f.ctx, delayed)
-	require.ErrorIs(t, err, ErrConflict)
+	require.ErrorIs(t, err, metaapi.ErrConflict)
 	var rejection *RejectedCommitError
 	require.ErrorAs(t, err, &rejection)
-	require.Equal(t, Position{5, 35}, rejection.Positions[f.partitions[0].ID])
+	require.Equal(t, clusterview.Position{Offset: 5, Checksum: 35}, rejection.Positions[f.partitions[0].ID])
 
 	wrongChecksum := f.buildCommit(t, 5, 6)
 	wrongChecksum.Advances[1].Previous.Checksum++
 	_, err = f.CommitPack(f.ctx, wrongChecksum)
-	require.ErrorIs(t, err, ErrConflict)
+	require.ErrorIs(t, err, metaapi.ErrConflict)
 	_, err = f.CommitPack(f.ctx, f.buildCommit(t, 5, 5))
 	require.ErrorContains(t, err, "expected an increase")
 	f.requireState(t, 5, 1)
@@ -91,7 +94,7 @@ func TestRepeatedAndDelayedCommitsAreHarmless(t *testing.T) {
 func TestCommitIsFencedByOwnerOnly(t *testing.T) {
 	f := newCommitFixture(t, 3)
 	draining := f.partitions[0]
-	draining.State = PartitionDraining
+	draining.State = clusterview.PartitionDraining
 	_, err := f.leadership.UpdatePartitions(f.ctx, draining)
 	require.NoError(t, err)
 	_, err = f.CommitPack(f.ctx, f.buildCommit(t, 0, 1))
@@ -103,8 +106,8 @@ func TestCommitIsFencedByOwnerOnly(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.leadership.DeletePartition(f.ctx, f.partitions[2]))
 	_, err = f.CommitPack(f.ctx, f.buildCommit(t, 1, 2))
-	require.ErrorIs(t, err, ErrFenced)
-	require.Equal(t, &RejectedCommitError{FencedPartitions: []uint32{2, 3}, Positions: map[uint32]Position{1: {1, 7}}}, err)
+	require.ErrorIs(t, err, metaapi.ErrFenced)
+	require.Equal(t, &RejectedCommitError{FencedPartitions: []uint32{2, 3}, Positions: map[uint32]clusterview.Position{1: {Offset: 1, Checksum: 7}}}, err)
 	f.partitions = f.partitions[:2]
 	f.requireState(t, 1, 1)
 }
@@ -126,7 +129,7 @@ func TestCommitNeedsItsUploadLease(t *testing.T) {
 	commit.Lease.Release()
 	require.Eventually(t, isGone, time.Minute, 5*time.Millisecond)
 	_, err = f.CommitPack(f.ctx, commit)
-	require.ErrorIs(t, err, ErrLeaseExpired)
+	require.ErrorIs(t, err, metaapi.ErrLeaseExpired)
 	f.requireState(t, 0, 0)
 }
 
@@ -137,7 +140,7 @@ func TestFullStoreRefusesPacksOnly(t *testing.T) {
 	require.NoError(t, err)
 	commit := f.buildCommit(t, 1, 2)
 	_, err = f.CommitPack(f.ctx, commit)
-	require.ErrorIs(t, err, ErrFull)
+	require.ErrorIs(t, err, metaapi.ErrFull)
 	require.NoError(t, f.SetFull(f.ctx, false))
 	_, err = f.CommitPack(f.ctx, commit)
 	require.NoError(t, err)
@@ -149,7 +152,7 @@ func TestPartitionLifecycle(t *testing.T) {
 	retrying := func() *Leadership {
 		return &Leadership{client: connectWithLostReply(t, f.Client).connection, Term: f.leadership.Term, key: f.leadership.key}
 	}
-	created, err := retrying().CreatePartitions(f.ctx, Partition{Kind: PartitionOverflow, State: PartitionActive})
+	created, err := retrying().CreatePartitions(f.ctx, clusterview.Partition{Kind: clusterview.PartitionOverflow, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	p := created[0]
 	require.EqualValues(t, 2, p.ID)
@@ -161,10 +164,10 @@ func TestPartitionLifecycle(t *testing.T) {
 	first, second := tenant.Ref{ID: "a", Incarnation: 1}, tenant.Ref{ID: "b", Incarnation: 2}
 	require.NoError(t, f.ReservePartition(f.ctx, p.ID, first))
 	require.NoError(t, f.ReleasePartition(f.ctx, p.ID, second))
-	require.ErrorIs(t, f.ReservePartition(f.ctx, p.ID, second), ErrConflict)
+	require.ErrorIs(t, f.ReservePartition(f.ctx, p.ID, second), metaapi.ErrConflict)
 	_, err = f.leadership.UpdatePartitions(f.ctx, updated[0])
-	require.ErrorIs(t, err, ErrConflict, "the update would drop the reservation")
-	require.ErrorIs(t, f.leadership.DeletePartition(f.ctx, updated[0]), ErrConflict)
+	require.ErrorIs(t, err, metaapi.ErrConflict, "the update would drop the reservation")
+	require.ErrorIs(t, f.leadership.DeletePartition(f.ctx, updated[0]), metaapi.ErrConflict)
 
 	view, err := f.LoadView(f.ctx)
 	require.NoError(t, err)
@@ -174,7 +177,7 @@ func TestPartitionLifecycle(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, view.IsPartitionDeleted(2))
 	require.False(t, view.IsPartitionDeleted(3))
-	created, err = f.leadership.CreatePartitions(f.ctx, Partition{})
+	created, err = f.leadership.CreatePartitions(f.ctx, clusterview.Partition{})
 	require.NoError(t, err)
 	require.EqualValues(t, 3, created[0].ID)
 }
@@ -184,7 +187,7 @@ func TestDeposedControllerIsFenced(t *testing.T) {
 	record, err := f.leadership.SwapRecord(f.ctx, Record{Name: "ticks", Value: []byte("1")})
 	require.NoError(t, err)
 	_, err = f.leadership.SwapRecord(f.ctx, Record{Name: "ticks", Value: []byte("2")})
-	require.ErrorIs(t, err, ErrConflict)
+	require.ErrorIs(t, err, metaapi.ErrConflict)
 
 	elected := make(chan *Leadership)
 	go func() {
@@ -196,7 +199,7 @@ func TestDeposedControllerIsFenced(t *testing.T) {
 	require.Greater(t, successor.Term, f.leadership.Term)
 	record.Value = []byte("2")
 	_, err = f.leadership.SwapRecord(f.ctx, record)
-	require.ErrorIs(t, err, ErrFenced)
+	require.ErrorIs(t, err, metaapi.ErrFenced)
 	record, err = successor.SwapRecord(f.ctx, record)
 	require.NoError(t, err)
 	records, err := f.ListRecords(f.ctx, "t")
@@ -205,6 +208,6 @@ func TestDeposedControllerIsFenced(t *testing.T) {
 
 	restarted, err := f.Campaign(f.ctx, "catalog-1")
 	require.NoError(t, err)
-	require.ErrorIs(t, successor.DeleteRecord(f.ctx, record), ErrFenced)
+	require.ErrorIs(t, successor.DeleteRecord(f.ctx, record), metaapi.ErrFenced)
 	require.NoError(t, restarted.DeleteRecord(f.ctx, record))
 }

@@ -12,6 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -24,7 +27,7 @@ const (
 	MaxDashboardCount = 200
 )
 
-var dashboardKind = tenantValueKind{name: "dashboard", prefix: dashboardPrefix, maxCount: MaxDashboardCount}
+var dashboardKind = tenantValueKind{name: "dashboard", prefix: schema.DashboardPrefix, maxCount: MaxDashboardCount}
 
 var dashboardIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
@@ -38,7 +41,7 @@ type Dashboard struct {
 func (d Dashboard) GetEntityTag() string { return fmt.Sprintf(`"%.16x"`, sha256.Sum256(d.Definition)) }
 
 func decodeDashboard(stored *mvccpb.KeyValue) (Dashboard, error) {
-	definition, err := decodeBytes(stored)
+	definition, err := schema.DecodeBytes(stored)
 	return Dashboard{ID: path.Base(string(stored.Key)), Definition: definition}, err
 }
 
@@ -63,9 +66,9 @@ func (c DashboardStore) PutDashboard(ctx context.Context, owner tenant.Ref, dash
 // definition again succeeds with any ifMatch, so that a call can be repeated.
 func (c DashboardStore) PutDashboardIfMatch(ctx context.Context, owner tenant.Ref, dashboard Dashboard, ifMatch string) error {
 	if err := dashboard.validate(); err != nil {
-		return newInvalidError("invalid_dashboard", err)
+		return metaapi.NewInvalidError("invalid_dashboard", err)
 	}
-	return c.putTenantValue(ctx, dashboardKind, owner, dashboard.ID, encodeBytes(dashboard.Definition), func(stored *mvccpb.KeyValue) error {
+	return c.putTenantValue(ctx, dashboardKind, owner, dashboard.ID, schema.EncodeBytes(dashboard.Definition), func(stored *mvccpb.KeyValue) error {
 		if ifMatch == "" {
 			return nil
 		}
@@ -81,7 +84,7 @@ func (c DashboardStore) PutDashboardIfMatch(ctx context.Context, owner tenant.Re
 
 // GetDashboard reads one of owner's dashboards.
 func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
-	response, err := c.readKeys(ctx, dashboardKind.formatPrefix(owner)+id)
+	response, err := c.etcd.ReadKeys(ctx, dashboardKind.formatPrefix(owner)+id)
 	if err != nil {
 		return Dashboard{}, err
 	}
@@ -90,7 +93,7 @@ func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id s
 
 // GetDashboardStale is GetDashboard from the local state of the member that answers first. It needs no quorum.
 func (c DashboardStore) GetDashboardStale(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
-	response, err := c.readKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner)+id)
+	response, err := c.etcd.ReadKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner)+id)
 	if err != nil {
 		return Dashboard{}, err
 	}
@@ -99,24 +102,24 @@ func (c DashboardStore) GetDashboardStale(ctx context.Context, owner tenant.Ref,
 
 func decodeFirstDashboard(response *clientv3.GetResponse, id string) (Dashboard, error) {
 	if len(response.Kvs) == 0 {
-		return Dashboard{}, newNotFoundError("dashboard", id)
+		return Dashboard{}, metaapi.NewNotFoundError("dashboard", id)
 	}
 	return decodeDashboard(response.Kvs[0])
 }
 
 // ListDashboards reads owner's dashboards, ordered by ID.
 func (c DashboardStore) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	dashboards, _, err := listValues(ctx, c.connection, dashboardKind.formatPrefix(owner), decodeDashboard)
+	dashboards, _, err := etcdclient.ListValues(ctx, c.etcd, dashboardKind.formatPrefix(owner), decodeDashboard)
 	return dashboards, err
 }
 
 // ListDashboardsStale is ListDashboards from the local state of the member that answers first. It needs no quorum.
 func (c DashboardStore) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	response, err := c.readKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner), clientv3.WithPrefix())
+	response, err := c.etcd.ReadKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
-	return decodeAll(response.Kvs, decodeDashboard)
+	return schema.DecodeAll(response.Kvs, decodeDashboard)
 }
 
 // DeleteDashboard deletes one of owner's dashboards.

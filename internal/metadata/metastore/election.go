@@ -10,7 +10,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -49,7 +52,7 @@ func (c *Client) RunAsController(ctx context.Context, name string, lead func(ctx
 			return
 		}
 		c.logger.Warn("controller term ended", "term", leadership.Term, "error", err)
-		retry.Sleep(ctx, maxBackoff) // Lets another candidate win.
+		retry.Sleep(ctx, etcdclient.MaxBackoff) // Lets another candidate win.
 	}
 }
 
@@ -67,7 +70,7 @@ func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error)
 			continue
 		}
 		if !delay.Wait(ctx) {
-			return nil, fmt.Errorf("campaign for controller: %w: %w", ErrUnavailable, ctx.Err())
+			return nil, fmt.Errorf("campaign for controller: %w: %w", metaapi.ErrUnavailable, ctx.Err())
 		}
 		c.logger.Warn("controller election failed; retrying", "error", err)
 	}
@@ -80,46 +83,46 @@ func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, err
 	if err != nil {
 		return nil, err
 	}
-	lease, err := c.grantLease(ctx, SessionTTL)
+	lease, err := c.etcd.GrantLease(ctx, SessionTTL)
 	if err != nil {
 		return nil, err
 	}
-	isVersionUnchanged := clientv3.Compare(clientv3.Value(clusterVersionKey), "=", encodeClusterVersion(version))
-	stored, err := c.createLeasedKey(ctx, selectElectionKey(version), encodeValue(name), lease, isVersionUnchanged)
+	isVersionUnchanged := clientv3.Compare(clientv3.Value(schema.ClusterVersionKey), "=", schema.EncodeClusterVersion(version))
+	stored, err := c.etcd.CreateLeasedKey(ctx, schema.SelectElectionKey(version), schema.EncodeValue(name), lease, isVersionUnchanged)
 	if err == nil && stored.GetLease() == int64(lease) {
 		return c.startTerm(ctx, stored), nil
 	}
-	c.revokeLease(ctx, lease)
+	c.etcd.RevokeLease(ctx, lease)
 	if err != nil || stored.GetLease() == 0 { // Without a lease, the version was raised.
 		return nil, err
 	}
-	if string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
-		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
+	if string(stored.Value) == schema.EncodeValue(name) && !c.isNodeReplaced.Load() {
+		c.etcd.RevokeLease(ctx, clientv3.LeaseID(stored.Lease))
 	}
 	return nil, c.waitForTermEnd(ctx, string(stored.Key), stored.CreateRevision)
 }
 
-// isControllerOutdated returns [Node.IsOutdated] for the node that the election key names, or false if that has no record.
+// isControllerOutdated returns [clusterview.Node.IsOutdated] for the node that the election key names, or false if that has no record.
 func (c *Client) isControllerOutdated(ctx context.Context, election *mvccpb.KeyValue) (bool, error) {
-	name, err := decodeValue[string](election)
+	name, err := schema.DecodeValue[string](election)
 	if err != nil {
 		return false, err
 	}
-	response, err := c.readKeys(ctx, nodePrefix+name)
+	response, err := c.etcd.ReadKeys(ctx, schema.NodePrefix+name)
 	if err != nil || len(response.Kvs) == 0 {
 		return false, err
 	}
-	record, err := decodeValue[Node](response.Kvs[0])
+	record, err := schema.DecodeValue[clusterview.Node](response.Kvs[0])
 	return record.IsOutdated(), err
 }
 
 func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leadership {
 	l := &Leadership{client: c.connection, Term: stored.CreateRevision, key: string(stored.Key), done: make(chan struct{})}
 	l.ctx, l.cancel = context.WithCancel(ctx)
-	c.startBackground(l.ctx, func(ctx context.Context) {
+	c.etcd.StartBackground(l.ctx, func(ctx context.Context) {
 		defer close(l.done)
 		defer l.cancel()
-		c.maintainLease(ctx, clientv3.LeaseID(stored.Lease), SessionTTL)
+		c.etcd.MaintainLease(ctx, clientv3.LeaseID(stored.Lease), SessionTTL)
 	})
 	return l
 }
@@ -128,7 +131,7 @@ func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leader
 // which can be elected before it has written its node record.
 func (c *Client) waitForTermEnd(ctx context.Context, termKey string, term int64) error {
 	for {
-		response, err := c.readKeys(ctx, termKey)
+		response, err := c.etcd.ReadKeys(ctx, termKey)
 		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
 			return err
 		}
@@ -137,21 +140,21 @@ func (c *Client) waitForTermEnd(ctx context.Context, termKey string, term int64)
 			return err
 		}
 		if isOutdated {
-			c.revokeLease(ctx, clientv3.LeaseID(response.Kvs[0].Lease))
+			c.etcd.RevokeLease(ctx, clientv3.LeaseID(response.Kvs[0].Lease))
 		}
-		isProvisional, err := c.isRevisionProvisional(ctx, response.Header.Revision)
+		isProvisional, err := c.etcd.IsRevisionProvisional(ctx, response.Header.Revision)
 		if err != nil {
 			return err
 		}
-		err = c.watchPrefix(ctx, configPrefix, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
+		err = c.etcd.WatchPrefix(ctx, schema.ConfigPrefix, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
 			for _, event := range events {
-				if key := string(event.Kv.Key); key == termKey || strings.HasPrefix(key, nodePrefix) {
+				if key := string(event.Kv.Key); key == termKey || strings.HasPrefix(key, schema.NodePrefix) {
 					return errKeyChanged
 				}
 			}
 			return nil
 		})
-		if !errors.Is(err, errKeyChanged) && !errors.Is(err, ErrCompacted) {
+		if !errors.Is(err, errKeyChanged) && !errors.Is(err, metaapi.ErrCompacted) {
 			return err
 		}
 	}
@@ -173,9 +176,9 @@ func (l *Leadership) buildComparison() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(l.key), "=", l.Term)
 }
 
-// updateKeys is Client.updateKeys, fenced by the term.
-func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
-	return l.client.updateKeys(ctx, append([]string{l.key}, keys...), func(current readSet) ([]clientv3.Op, error) {
+// updateKeys is [etcdclient.Client.UpdateKeys], fenced by the term.
+func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(current etcdclient.ReadSet) ([]clientv3.Op, error)) (int64, error) {
+	return l.client.etcd.UpdateKeys(ctx, append([]string{l.key}, keys...), func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[l.key].GetCreateRevision() != l.Term {
 			return nil, l.endFencedTerm()
 		}
@@ -186,28 +189,5 @@ func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(cu
 // endFencedTerm cancels the context of a term that the store has ended, and returns ErrFenced.
 func (l *Leadership) endFencedTerm() error {
 	l.cancel()
-	return fmt.Errorf("%w: controller term %d has ended", ErrFenced, l.Term)
-}
-
-// CallController runs call with the URL of the elected controller. The context of call ends when the view names another
-// controller, as it does after one froze.
-func CallController(ctx context.Context, getView func() *View, call func(ctx context.Context, url string) error) error {
-	view := getView()
-	controller, exists := view.GetNode(view.Controller)
-	if !exists {
-		return apierror.New(apierror.Unavailable, ErrNotController.Code, "no controller is elected")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for view := getView(); view.Controller == controller.Name; view = getView() {
-			select {
-			case <-view.Changed():
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return call(ctx, controller.URL)
+	return fmt.Errorf("%w: controller term %d has ended", metaapi.ErrFenced, l.Term)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
@@ -24,5 +25,5 @@ func TestReplacedProcessDoesNotEndATermOfItsName(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	_, err = client.Campaign(ctx, name)
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, metaapi.ErrUnavailable)
 }

@@ -8,11 +8,15 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // ReadSnapshot returns the revision of the last transaction that changed an entry, or 0. It is linearizable.
 func (c EntryStore) ReadSnapshot(ctx context.Context) (int64, error) {
-	response, err := c.readKeys(ctx, entryHeadKey)
+	response, err := c.etcd.ReadKeys(ctx, schema.EntryHeadKey)
 	if err != nil || len(response.Kvs) == 0 {
 		return 0, err
 	}
@@ -21,22 +25,22 @@ func (c EntryStore) ReadSnapshot(ctx context.Context) (int64, error) {
 
 // ScanEntries returns all entries at one linearizable revision. It divides them among the members by the first digit of the
 // object's name, because one member reads only about 100,000 per second.
-func (c EntryStore) ScanEntries(ctx context.Context) (*EntryUpdate, error) {
-	bounds := []string{entryPrefix}
+func (c EntryStore) ScanEntries(ctx context.Context) (*packmeta.EntryUpdate, error) {
+	bounds := []string{schema.EntryPrefix}
 	for digit := 1; digit < 16; digit++ {
-		bounds = append(bounds, fmt.Sprintf("%s%s%x", entryPrefix, PackObjectPrefix, digit))
+		bounds = append(bounds, fmt.Sprintf("%s%s%x", schema.EntryPrefix, packmeta.PackObjectPrefix, digit))
 	}
-	parts := make([]EntryUpdate, len(bounds))
+	parts := make([]entryUpdateBuilder, len(bounds))
 	revision, err := c.ReadRevision(ctx)
 	if err == nil {
-		err = c.scanRanges(ctx, append(bounds, clientv3.GetPrefixRangeEnd(entryPrefix)), revision, func(index int, results []*mvccpb.KeyValue) error {
+		err = c.etcd.ScanRanges(ctx, append(bounds, clientv3.GetPrefixRangeEnd(schema.EntryPrefix)), revision, func(index int, results []*mvccpb.KeyValue) error {
 			return parts[index].addKeyValues(results)
 		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scan entries: %w", err)
 	}
-	update, changes := &EntryUpdate{Revision: revision}, make([][]EntryChange, len(parts))
+	update, changes := &packmeta.EntryUpdate{Revision: revision}, make([][]packmeta.EntryChange, len(parts))
 	for index, part := range parts {
 		update.Snapshot, update.SwapRevision, changes[index] = max(update.Snapshot, part.Snapshot), max(update.SwapRevision, part.SwapRevision), part.Changes
 	}
@@ -45,21 +49,12 @@ func (c EntryStore) ScanEntries(ctx context.Context) (*EntryUpdate, error) {
 }
 
 // ScanEntriesStale returns all entries at a committed revision that may be old. It needs no quorum.
-func (c EntryStore) ScanEntriesStale(ctx context.Context) (_ *EntryUpdate, err error) {
-	update := &EntryUpdate{}
-	if update.Revision, err = c.scanPrefixStale(ctx, entryPrefix, update.addKeyValues); err != nil {
+func (c EntryStore) ScanEntriesStale(ctx context.Context) (_ *packmeta.EntryUpdate, err error) {
+	var builder entryUpdateBuilder
+	if builder.Revision, err = c.etcd.ScanPrefixStale(ctx, schema.EntryPrefix, builder.addKeyValues); err != nil {
 		return nil, fmt.Errorf("scan entries: %w", err)
 	}
-	return update, nil
-}
-
-func (u *EntryUpdate) addKeyValues(results []*mvccpb.KeyValue) error {
-	for _, stored := range results {
-		if err := u.addKeyValue(stored, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	return &builder.EntryUpdate, nil
 }
 
 // FindHistoryStart returns the oldest revision after which [EntryStore.WatchEntries] can start, and the snapshot at that
@@ -69,9 +64,9 @@ func (c EntryStore) FindHistoryStart(ctx context.Context, maxRevision int64) (re
 	// A read does not report the compaction revision, so this is a binary search.
 	for low := int64(1); low < revision; {
 		middle := low + (revision-low)/2
-		response, err := c.readKeys(ctx, entryHeadKey, clientv3.WithRev(middle))
+		response, err := c.etcd.ReadKeys(ctx, schema.EntryHeadKey, clientv3.WithRev(middle))
 		switch {
-		case errors.Is(err, ErrCompacted):
+		case errors.Is(err, metaapi.ErrCompacted):
 			low = middle + 1
 		case err != nil:
 			return 0, 0, fmt.Errorf("read the snapshot at revision %d: %w", middle, err)
@@ -86,22 +81,22 @@ func (c EntryStore) FindHistoryStart(ctx context.Context, maxRevision int64) (re
 
 // WatchEntries passes every change after afterRevision to apply, until ctx ends or the history is lost (ErrCompacted).
 // If it starts during an unfinished restore, it also ends when its member fails.
-func (c EntryStore) WatchEntries(ctx context.Context, afterRevision int64, apply func(*EntryUpdate)) error {
-	isProvisional, err := c.isRevisionProvisional(ctx, afterRevision)
+func (c EntryStore) WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error {
+	isProvisional, err := c.etcd.IsRevisionProvisional(ctx, afterRevision)
 	if err != nil {
 		return err
 	}
-	return c.watchPrefix(ctx, entryPrefix, afterRevision, isProvisional, nil, func(events []*mvccpb.Event, revision int64) error {
+	return c.etcd.WatchPrefix(ctx, schema.EntryPrefix, afterRevision, isProvisional, nil, func(events []*mvccpb.Event, revision int64) error {
 		if len(events) == 0 {
 			return nil
 		}
-		update := &EntryUpdate{Revision: revision}
+		builder := entryUpdateBuilder{EntryUpdate: packmeta.EntryUpdate{Revision: revision}}
 		for _, event := range events {
-			if err := update.addKeyValue(event.Kv, event.Type == mvccpb.DELETE); err != nil {
+			if err := builder.addKeyValue(event.Kv, event.Type == mvccpb.DELETE); err != nil {
 				return err
 			}
 		}
-		apply(update)
+		apply(&builder.EntryUpdate)
 		return nil
 	})
 }

@@ -10,11 +10,24 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
+// SetFull makes the store refuse, or accept again, the writes that make it grow: packs from writers, tenants, keys and
+// dashboards. The embedded server sets it from the size of its database.
+func (c NodeStore) SetFull(ctx context.Context, isFull bool) error {
+	return c.etcd.SetFlag(ctx, schema.FullKey, isFull, "the database is over its soft limit")
+}
+
 // MinVoterCount is the smallest number of voters that tolerates the restart of one.
 const MinVoterCount = 3
+
+// EvictedMemberPrefix has a key for each member that may add itself again.
+const EvictedMemberPrefix = schema.RootPrefix + "evicted-members/"
 
 // Member is one member of the metadata store's own Raft group.
 type Member struct {
@@ -27,8 +40,8 @@ type Member struct {
 
 // ListMembers is a linearizable read of the members, ordered by name.
 func (c NodeStore) ListMembers(ctx context.Context) ([]Member, error) {
-	response, err := callWithFailover(ctx, c.connection, func(ctx context.Context, e *endpoint) (*pb.MemberListResponse, error) {
-		return pb.NewClusterClient(e.connection).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	response, err := etcdclient.CallWithFailover(ctx, c.etcd, func(ctx context.Context, e *etcdclient.Endpoint) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(e.Connection).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	var members []Member
 	for _, m := range response.GetMembers() {
@@ -40,7 +53,7 @@ func (c NodeStore) ListMembers(ctx context.Context) ([]Member, error) {
 
 // checkNotMember returns an error if the node with the given name and record is a member.
 func (c NodeStore) checkNotMember(ctx context.Context, name string, record *mvccpb.KeyValue) error {
-	if stored, err := decodeValue[Node](record); err != nil || stored.Role != MemberRole {
+	if stored, err := schema.DecodeValue[clusterview.Node](record); err != nil || stored.Role != clusterview.MemberRole {
 		return err
 	}
 	members, err := c.ListMembers(ctx)
@@ -52,12 +65,12 @@ func (c NodeStore) checkNotMember(ctx context.Context, name string, record *mvcc
 
 // MarkMemberEvicted lets a member join again without --join, until RemoveMember. It precedes the removal of a dead voter.
 func (c NodeStore) MarkMemberEvicted(ctx context.Context, name string) error {
-	return c.setFlag(ctx, EvictedMemberPrefix+name, true, "the member was dead")
+	return c.etcd.SetFlag(ctx, EvictedMemberPrefix+name, true, "the member was dead")
 }
 
 // RemoveMember removes a member permanently, and marks its node as not live. etcd refuses if the rest would have no quorum.
 func (c NodeStore) RemoveMember(ctx context.Context, name string) error {
-	wasEvicted, err := c.deleteKey(ctx, EvictedMemberPrefix+name)
+	wasEvicted, err := c.etcd.DeleteKey(ctx, EvictedMemberPrefix+name)
 	if err != nil {
 		return err
 	}
@@ -69,10 +82,10 @@ func (c NodeStore) RemoveMember(ctx context.Context, name string) error {
 	if index < 0 && wasEvicted {
 		return nil
 	} else if index < 0 {
-		return newNotFoundError("member", name)
+		return metaapi.NewNotFoundError("member", name)
 	}
-	_, err = callWithFailover(ctx, c.connection, func(ctx context.Context, e *endpoint) (*pb.MemberRemoveResponse, error) {
-		response, err := pb.NewClusterClient(e.connection).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: members[index].ID})
+	_, err = etcdclient.CallWithFailover(ctx, c.etcd, func(ctx context.Context, e *etcdclient.Endpoint) (*pb.MemberRemoveResponse, error) {
+		response, err := pb.NewClusterClient(e.Connection).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: members[index].ID})
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrMemberNotFound) {
 			err = nil // An earlier attempt was applied.
 		}
@@ -81,7 +94,7 @@ func (c NodeStore) RemoveMember(ctx context.Context, name string) error {
 	if err == nil {
 		// The member exits without a way to end its session, and an election extends that session's lease.
 		// A failure only delays the end of the session, and the removal cannot be repeated.
-		_, _ = c.deleteKey(ctx, sessionPrefix+name)
+		_, _ = c.etcd.DeleteKey(ctx, schema.SessionPrefix+name)
 	}
 	return err
 }

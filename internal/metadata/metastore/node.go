@@ -10,68 +10,18 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-// ReplacementDelay is how long a queue node or a metastore member may be without a lease before the cluster stops depending on
-// it. It exceeds the time of a restart, and leaves half a minute to finish the replacement within a minute of the failure.
-const ReplacementDelay = 20 * time.Second
-
-// MemberRole is the role under which embedded members register.
-const MemberRole = "metastore"
-
-// LeaseID identifies one session of a node. A node gets a new one when it restarts or after its lease expired.
-type LeaseID = int64
-
-// Node is a registered process. Its record outlives its lease, until [NodeStore.RemoveNode] or an hour after [NodeStore.MarkNodeStopped].
-type Node struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	// Zone is the node's failure domain. It is empty for a node without --zone.
-	Zone string `json:"zone,omitempty"`
-	// URL is the base URL of the node's internal listener.
-	URL string `json:"url"`
-	// Release names the build that registered last, and MaxClusterVersion is the newest version that it serves.
-	Release           string `json:"release,omitempty"`
-	MaxClusterVersion int    `json:"max_cluster_version,omitempty"`
-	// IsDraining is set by an operator and survives restarts: work should move off the node permanently.
-	IsDraining bool `json:"draining,omitempty"`
-	// IsStopped is true from the clean shutdown of a node that holds no data until it registers again. Such a node is not missed.
-	IsStopped bool `json:"stopped,omitempty"`
-
-	// IsLive is true while the node's lease exists, and Lease is then that lease.
-	IsLive bool    `json:"live,omitempty"`
-	Lease  LeaseID `json:"lease,omitempty"`
-	// IsStopping is true while a live process shuts down. It may return soon.
-	IsStopping bool `json:"stopping,omitempty"`
-	// DownSince is when this process first saw the node without a lease, for use with time.Since. It is zero if IsLive.
-	DownSince time.Time `json:"-"`
-}
-
-// GetNameAndZone returns the node's identity for a selection across zones.
-func (n Node) GetNameAndZone() (name, zone string) { return n.Name, n.Zone }
-
-// IsAvailable reports whether the node should be given new work.
-func (n Node) IsAvailable() bool {
-	return n.IsLive && !n.IsDraining && !n.IsStopping
-}
-
-// IsOutdated reports whether the node last registered with a release that shares no cluster version with this one.
-// The first release ignores the cluster version, and so registers in any cluster.
-func (n Node) IsOutdated() bool { return n.MaxClusterVersion < release.MinClusterVersion }
-
-// IsDead reports whether the node has been down for ReplacementDelay.
-func (n Node) IsDead() bool {
-	return !n.IsLive && time.Since(n.DownSince) >= ReplacementDelay
-}
-
-// session is the value of a node's leased key.
-type session struct {
-	IsStopping bool `json:"stopping,omitempty"`
-}
+// SessionTTL is how long a node counts as live, and a controller as elected, after its last renewal.
+const SessionTTL = 5 * time.Second
 
 var (
 	errNameOfOtherRole = errors.New("the name belongs to a node of another role")
@@ -81,7 +31,7 @@ var (
 // Registration keeps a node registered and live.
 type Registration struct {
 	client     *connection
-	node       Node
+	node       clusterview.Node
 	failNode   func(error)
 	lease      atomic.Int64
 	isStopping atomic.Bool
@@ -95,14 +45,14 @@ type Registration struct {
 // a node stays live while it drains. The node fails if its release does not serve the cluster version.
 func (c NodeStore) Register(n *node.Node) *Registration {
 	ctx, cancel := context.WithCancel(context.Background())
-	record := Node{Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Release: release.GetName(), MaxClusterVersion: release.MaxClusterVersion}
+	record := clusterview.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Release: release.GetName(), MaxClusterVersion: release.MaxClusterVersion}
 	r := &Registration{client: c.connection, node: record, failNode: n.Fail, cancel: cancel, done: make(chan struct{})}
-	c.startBackground(ctx, r.run)
+	c.etcd.StartBackground(ctx, r.run)
 	return r
 }
 
 // GetLease returns the node's lease, or 0 if it has none. It can lag behind an expiry, so it is no basis for fencing.
-func (r *Registration) GetLease() LeaseID {
+func (r *Registration) GetLease() clusterview.LeaseID {
 	return r.lease.Load()
 }
 
@@ -127,17 +77,17 @@ func (r *Registration) CheckName() error {
 	return nil
 }
 
-// MarkStopping sets [Node.IsStopping] for the rest of this registration.
+// MarkStopping sets [clusterview.Node.IsStopping] for the rest of this registration.
 func (r *Registration) MarkStopping(ctx context.Context) error {
 	r.isStopping.Store(true)
 	lease := clientv3.LeaseID(r.GetLease())
 	if lease == 0 {
 		return nil
 	}
-	key := sessionPrefix + r.node.Name
-	_, err := r.client.runTransaction(ctx,
+	key := schema.SessionPrefix + r.node.Name
+	_, err := r.client.etcd.RunTransaction(ctx,
 		[]clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(key), "=", lease)},
-		[]clientv3.Op{clientv3.OpPut(key, encodeValue(session{IsStopping: true}), clientv3.WithLease(lease))}, nil)
+		[]clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(schema.Session{IsStopping: true}), clientv3.WithLease(lease))}, nil)
 	return err
 }
 
@@ -165,7 +115,7 @@ func (r *Registration) run(ctx context.Context) {
 			r.lease.Store(int64(lease))
 			r.maintainSession(ctx, lease)
 			r.lease.Store(0)
-			err = ErrLeaseExpired
+			err = metaapi.ErrLeaseExpired
 		} else if errors.As(err, new(release.UnsupportedVersionError)) || errors.Is(err, errNameOfOtherRole) {
 			r.failNode(err)
 			return
@@ -191,17 +141,17 @@ func (r *Registration) maintainSession(ctx context.Context, lease clientv3.Lease
 			}
 		}
 	})
-	r.client.maintainLease(ctx, lease, SessionTTL)
+	r.client.etcd.MaintainLease(ctx, lease, SessionTTL)
 }
 
 // isSessionLost reports whether another process has certainly replaced or deleted the node's session.
 func (r *Registration) isSessionLost(ctx context.Context) bool {
-	nodeKey, sessionKey, isLost := nodePrefix+r.node.Name, sessionPrefix+r.node.Name, false
-	_, err := r.client.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
+	nodeKey, sessionKey, isLost := schema.NodePrefix+r.node.Name, schema.SessionPrefix+r.node.Name, false
+	_, err := r.client.etcd.UpdateKeys(ctx, []string{nodeKey, sessionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if isLost = current[sessionKey] == nil || current[nodeKey] == nil; isLost {
 			return nil, nil
 		}
-		record, err := decodeValue[Node](current[nodeKey])
+		record, err := schema.DecodeValue[clusterview.Node](current[nodeKey])
 		isLost = record.URL != r.node.URL
 		return nil, err
 	})
@@ -213,21 +163,21 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 	if err := r.client.checkClusterBinding(ctx); err != nil {
 		return 0, err
 	}
-	lease, err := r.client.grantLease(ctx, SessionTTL)
+	lease, err := r.client.etcd.GrantLease(ctx, SessionTTL)
 	if err != nil {
 		return 0, err
 	}
-	nodeKey, sessionKey := nodePrefix+r.node.Name, sessionPrefix+r.node.Name
-	_, err = r.client.updateKeys(ctx, []string{nodeKey, sessionKey, clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) {
+	nodeKey, sessionKey := schema.NodePrefix+r.node.Name, schema.SessionPrefix+r.node.Name
+	_, err = r.client.etcd.UpdateKeys(ctx, []string{nodeKey, sessionKey, schema.ClusterVersionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[sessionKey].GetLease() == int64(lease) {
 			return nil, nil
 		}
-		if err := current.checkClusterVersion(); err != nil {
+		if err := checkClusterVersion(current[schema.ClusterVersionKey]); err != nil {
 			return nil, err
 		}
 		record := r.node
 		if current[nodeKey] != nil {
-			previous, err := decodeValue[Node](current[nodeKey])
+			previous, err := schema.DecodeValue[clusterview.Node](current[nodeKey])
 			if err != nil {
 				return nil, err
 			}
@@ -239,29 +189,29 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 			}
 			record.IsDraining = previous.IsDraining
 		}
-		putSession := clientv3.OpPut(sessionKey, encodeValue(session{IsStopping: r.isStopping.Load()}), clientv3.WithLease(lease))
-		return append(current.planPut(nodeKey, encodeValue(record)), putSession), nil
+		putSession := clientv3.OpPut(sessionKey, schema.EncodeValue(schema.Session{IsStopping: r.isStopping.Load()}), clientv3.WithLease(lease))
+		return append(current.PlanPut(nodeKey, schema.EncodeValue(record)), putSession), nil
 	})
 	if err != nil {
-		r.client.revokeLease(ctx, lease)
+		r.client.etcd.RevokeLease(ctx, lease)
 		return 0, fmt.Errorf("register node %s: %w", r.node.Name, err)
 	}
 	return lease, nil
 }
 
-// SetNodeDraining sets or clears [Node.IsDraining].
+// SetNodeDraining sets or clears [clusterview.Node.IsDraining].
 func (c NodeStore) SetNodeDraining(ctx context.Context, name string, isDraining bool) error {
-	key := nodePrefix + name
-	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+	key := schema.NodePrefix + name
+	_, err := c.etcd.UpdateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
-			return nil, newNotFoundError("node", name)
+			return nil, metaapi.NewNotFoundError("node", name)
 		}
-		record, err := decodeValue[Node](current[key])
+		record, err := schema.DecodeValue[clusterview.Node](current[key])
 		if err != nil || record.IsDraining == isDraining {
 			return nil, err
 		}
 		record.IsDraining = isDraining
-		return []clientv3.Op{clientv3.OpPut(key, encodeValue(record), clientv3.WithIgnoreLease())}, nil
+		return []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(record), clientv3.WithIgnoreLease())}, nil
 	})
 	return err
 }
@@ -269,9 +219,9 @@ func (c NodeStore) SetNodeDraining(ctx context.Context, name string, isDraining 
 // RemoveNode deletes the record of a node that is neither live nor a metastore member: without its record, a dead voter would be
 // invisible. The caller checks that no partition still names it.
 func (c NodeStore) RemoveNode(ctx context.Context, name string) error {
-	nodeKey, sessionKey := nodePrefix+name, sessionPrefix+name
+	nodeKey, sessionKey := schema.NodePrefix+name, schema.SessionPrefix+name
 	wasFound := false
-	_, err := c.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err := c.etcd.UpdateKeys(ctx, []string{nodeKey, sessionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		switch {
 		case current[sessionKey] != nil:
 			return nil, apierror.New(apierror.Invalid, "node_is_live", "node %q is live: stop it before removing it", name)
@@ -281,7 +231,7 @@ func (c NodeStore) RemoveNode(ctx context.Context, name string) error {
 		case wasFound:
 			return nil, nil
 		}
-		return nil, newNotFoundError("node", name)
+		return nil, metaapi.NewNotFoundError("node", name)
 	})
 	return err
 }

@@ -6,6 +6,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
@@ -13,43 +16,43 @@ import (
 // sent to the node, which may have started again where it cannot register.
 const stoppedNodeTTL = time.Hour
 
-// MarkNodeStopped sets [Node.IsStopped], and makes the record expire. It does nothing if another process
+// MarkNodeStopped sets [clusterview.Node.IsStopped], and makes the record expire. It does nothing if another process
 // has taken the name. It tries only briefly, even if ctx has ended: after a failure the node counts as down.
 func (c NodeStore) MarkNodeStopped(ctx context.Context, n *node.Node) error {
 	c.isNodeStopped.Store(true)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), etcdclient.AttemptTimeout)
 	defer cancel()
-	lease, err := c.grantLease(ctx, stoppedNodeTTL)
+	lease, err := c.etcd.GrantLease(ctx, stoppedNodeTTL)
 	if err != nil {
 		return err
 	}
-	nodeKey, sessionKey := nodePrefix+n.Name, sessionPrefix+n.Name
-	_, err = c.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
+	nodeKey, sessionKey := schema.NodePrefix+n.Name, schema.SessionPrefix+n.Name
+	_, err = c.etcd.UpdateKeys(ctx, []string{nodeKey, sessionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[nodeKey] == nil {
 			return nil, nil
 		}
-		record, err := decodeValue[Node](current[nodeKey])
+		record, err := schema.DecodeValue[clusterview.Node](current[nodeKey])
 		if err != nil || record.IsStopped || record.URL != n.URL {
 			return nil, err
 		}
 		record.IsStopped = true
-		return []clientv3.Op{clientv3.OpPut(nodeKey, encodeValue(record), clientv3.WithLease(lease)), clientv3.OpDelete(sessionKey)}, nil
+		return []clientv3.Op{clientv3.OpPut(nodeKey, schema.EncodeValue(record), clientv3.WithLease(lease)), clientv3.OpDelete(sessionKey)}, nil
 	})
 	return err
 }
 
 // RenewStoppedNode gives the record of a node a new lease if it is stopped, because the change log has no leases.
 func (c NodeStore) RenewStoppedNode(ctx context.Context, name string) error {
-	lease, err := c.grantLease(ctx, stoppedNodeTTL)
+	lease, err := c.etcd.GrantLease(ctx, stoppedNodeTTL)
 	if err != nil {
 		return err
 	}
-	key := nodePrefix + name
-	_, err = c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+	key := schema.NodePrefix + name
+	_, err = c.etcd.UpdateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, nil
 		}
-		if record, err := decodeValue[Node](current[key]); err != nil || !record.IsStopped {
+		if record, err := schema.DecodeValue[clusterview.Node](current[key]); err != nil || !record.IsStopped {
 			return nil, err
 		}
 		return []clientv3.Op{clientv3.OpPut(key, string(current[key].Value), clientv3.WithLease(lease))}, nil

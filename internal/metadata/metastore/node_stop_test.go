@@ -5,13 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
 func TestStoppedNodeKeepsItsDrainMark(t *testing.T) {
 	ctx, client := startTestClient(t)
 	watcher := client.WatchView("")
-	waitForView := func(condition func(*View) bool) {
+	waitForView := func(condition func(*clusterview.View) bool) {
 		t.Helper()
 		_, err := watcher.Refresh(ctx)
 		require.NoError(t, err)
@@ -21,7 +22,7 @@ func TestStoppedNodeKeepsItsDrainMark(t *testing.T) {
 	writer := &node.Node{Name: "writer-0", Role: "writer", URL: "http://writer-0"}
 	for _, isDraining := range []bool{false, true} {
 		registration := client.Register(writer)
-		isLive := func(view *View) bool {
+		isLive := func(view *clusterview.View) bool {
 			return len(view.Nodes) == 1 && view.Nodes[0].IsLive && !view.Nodes[0].IsStopped && view.Nodes[0].IsDraining == isDraining
 		}
 		waitForView(isLive)
@@ -32,7 +33,7 @@ func TestStoppedNodeKeepsItsDrainMark(t *testing.T) {
 		require.NoError(t, client.MarkNodeStopped(ctx, writer))
 		registration.Close()
 		require.NoError(t, client.SetNodeDraining(ctx, writer.Name, !isDraining))
-		waitForView(func(view *View) bool { return view.Nodes[0].IsStopped && !view.Nodes[0].IsLive })
+		waitForView(func(view *clusterview.View) bool { return view.Nodes[0].IsStopped && !view.Nodes[0].IsLive })
 	}
 	require.NoError(t, client.RemoveNode(ctx, writer.Name))
 }

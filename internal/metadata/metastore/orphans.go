@@ -3,6 +3,8 @@ package metastore
 import (
 	"context"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // OrphanSource is the part of the metastore that [FindOrphans] reads.
@@ -15,7 +17,7 @@ type OrphanSource interface {
 type EntryIndex interface {
 	// Sync waits until the copy has every transaction that was committed before the call.
 	Sync(ctx context.Context) error
-	GetEntry(object string) (Entry, bool)
+	GetEntry(object string) (packmeta.Entry, bool)
 }
 
 // FindOrphans returns those of objects that have no entry, will never get one, and are in no garbage record.
@@ -34,7 +36,7 @@ func FindOrphans(ctx context.Context, source OrphanSource, entries EntryIndex, o
 		return nil, err
 	}
 	orphans := slices.DeleteFunc(slices.Clone(objects), func(object string) bool {
-		lease, err := ParseObjectLease(object)
+		lease, err := packmeta.ParseObjectLease(object)
 		_, hasEntry := entries.GetEntry(object)
 		return err != nil || !leases.IsGone(lease) || hasEntry
 	})

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -20,7 +22,7 @@ const (
 	// PollStream names the raw stream on a member's internal listener that answers each byte with a [MemberState].
 	PollStream = "metastore/poll"
 	// SnapshotKey is the key whose modification revision is the snapshot.
-	SnapshotKey = entryHeadKey
+	SnapshotKey = schema.EntryHeadKey
 
 	// pollTimeout is the delay that a frozen member adds, once, to a read.
 	pollTimeout = 20 * time.Millisecond
@@ -82,7 +84,7 @@ func ServePolls(connection net.Conn, readState func() MemberState) {
 //     which the remaining leader answers only once it has committed those entries, and ends when the configuration changes.
 type PollingClient struct {
 	*Client
-	getView func() *View
+	getView func() *clusterview.View
 	dial    func(ctx context.Context, url, stream string) (net.Conn, error)
 	timeout time.Duration
 
@@ -92,7 +94,7 @@ type PollingClient struct {
 }
 
 // NewPollingClient returns a client that polls the live members in the view through dial.
-func NewPollingClient(client *Client, getView func() *View, dial func(ctx context.Context, url, stream string) (net.Conn, error)) *PollingClient {
+func NewPollingClient(client *Client, getView func() *clusterview.View, dial func(ctx context.Context, url, stream string) (net.Conn, error)) *PollingClient {
 	return &PollingClient{Client: client, getView: getView, dial: dial, timeout: pollTimeout}
 }
 
@@ -108,7 +110,7 @@ func (c *PollingClient) pollSnapshot() (snapshot int64, isPolled bool) {
 	session := c.idleSession.Swap(nil)
 	if session == nil {
 		if !c.hasSession.Swap(true) {
-			c.startBackground(context.Background(), c.runSession)
+			c.etcd.StartBackground(context.Background(), c.runSession)
 		}
 		return 0, false
 	}
@@ -140,7 +142,7 @@ func (c *PollingClient) runSession(lifetime context.Context) {
 }
 
 func (c *PollingClient) openSession(ctx context.Context, session *pollSession) error {
-	for _, member := range slices.DeleteFunc(c.getView().ListNodes(MemberRole), func(n Node) bool { return !n.IsLive }) {
+	for _, member := range slices.DeleteFunc(c.getView().ListNodes(clusterview.MemberRole), func(n clusterview.Node) bool { return !n.IsLive }) {
 		connection, err := c.dial(ctx, member.URL, PollStream)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 )
@@ -42,12 +43,12 @@ type fakeMembers struct {
 func openPollSession(t *testing.T, client *metastore.Client) (*metastore.PollingClient, *fakeMembers) {
 	members := &fakeMembers{resumed: make(chan struct{})}
 	members.states.Store(new(newMemberStates()))
-	var contents metastore.ViewContents
+	var contents clusterview.ViewContents
 	for index := range 4 {
-		contents.Nodes = append(contents.Nodes, metastore.Node{Name: fmt.Sprint(index), URL: fmt.Sprint(index), Role: metastore.MemberRole, IsLive: index < 3})
+		contents.Nodes = append(contents.Nodes, clusterview.Node{Name: fmt.Sprint(index), URL: fmt.Sprint(index), Role: clusterview.MemberRole, IsLive: index < 3})
 	}
-	view := metastore.NewView(contents)
-	polling := metastore.NewPollingClient(client, func() *metastore.View { return view }, func(_ context.Context, url, _ string) (net.Conn, error) {
+	view := clusterview.NewView(contents)
+	polling := metastore.NewPollingClient(client, func() *clusterview.View { return view }, func(_ context.Context, url, _ string) (net.Conn, error) {
 		index, err := strconv.Atoi(url)
 		local, remote := net.Pipe()
 		go metastore.ServePolls(remote, func() metastore.MemberState {

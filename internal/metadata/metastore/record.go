@@ -6,6 +6,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
 // Record is a small named value of controller state. Its owner defines and versions the contents.
@@ -17,13 +20,13 @@ type Record struct {
 }
 
 func decodeRecord(stored *mvccpb.KeyValue) (Record, error) {
-	value, err := decodeBytes(stored)
-	return Record{Name: string(stored.Key[len(recordPrefix):]), Value: value, Revision: stored.ModRevision}, err
+	value, err := schema.DecodeBytes(stored)
+	return Record{Name: string(stored.Key[len(schema.RecordPrefix):]), Value: value, Revision: stored.ModRevision}, err
 }
 
 // GetRecord reads a record. One that does not exist has revision 0.
 func (c RecordStore) GetRecord(ctx context.Context, name string) (Record, error) {
-	response, err := c.readKeys(ctx, recordPrefix+name)
+	response, err := c.etcd.ReadKeys(ctx, schema.RecordPrefix+name)
 	if err != nil || len(response.Kvs) == 0 {
 		return Record{Name: name}, err
 	}
@@ -32,21 +35,21 @@ func (c RecordStore) GetRecord(ctx context.Context, name string) (Record, error)
 
 // ListRecords reads the records whose names start with namePrefix, ordered by name.
 func (c RecordStore) ListRecords(ctx context.Context, namePrefix string) ([]Record, error) {
-	records, _, err := listValues(ctx, c.connection, recordPrefix+namePrefix, decodeRecord)
+	records, _, err := etcdclient.ListValues(ctx, c.etcd, schema.RecordPrefix+namePrefix, decodeRecord)
 	return records, err
 }
 
 // SwapRecord stores record.Value if the stored record still has record.Revision, and returns the record with its new
 // revision. It also succeeds if the value is already stored, so a call can be repeated. Otherwise it returns ErrConflict.
 func (l *Leadership) SwapRecord(ctx context.Context, record Record) (Record, error) {
-	key, value := recordPrefix+record.Name, encodeBytes(record.Value)
+	key, value := schema.RecordPrefix+record.Name, schema.EncodeBytes(record.Value)
 	var existingRevision int64
-	revision, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+	revision, err := l.updateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if string(current[key].GetValue()) == value {
 			existingRevision = current[key].ModRevision
 			return nil, nil
 		}
-		return current.planPut(key, value), checkRevision(key, current[key], record.Revision)
+		return current.PlanPut(key, value), etcdclient.CheckRevision(key, current[key], record.Revision)
 	})
 	if err != nil {
 		return Record{}, err
@@ -57,12 +60,12 @@ func (l *Leadership) SwapRecord(ctx context.Context, record Record) (Record, err
 
 // DeleteRecord deletes a record if it still has record.Revision, and succeeds if it does not exist.
 func (l *Leadership) DeleteRecord(ctx context.Context, record Record) error {
-	key := recordPrefix + record.Name
-	_, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+	key := schema.RecordPrefix + record.Name
+	_, err := l.updateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, nil
 		}
-		return []clientv3.Op{clientv3.OpDelete(key)}, checkRevision(key, current[key], record.Revision)
+		return []clientv3.Op{clientv3.OpDelete(key)}, etcdclient.CheckRevision(key, current[key], record.Revision)
 	})
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -37,16 +38,16 @@ func TestTenantKeepsOnlyItsNewestTombstones(t *testing.T) {
 	oldest, newest, other := createTestKey(t, client, "acme"), createTestKey(t, client, "acme"), createTestKey(t, client, "acme2")
 	require.NoError(t, client.RevokeKey(ctx, "acme2", other.ID))
 	require.NoError(t, client.RevokeKey(ctx, "acme", oldest.ID))
-	kept := []KeyRef{{"acme2", other.ID}, {"acme", newest.ID}}
+	kept := []tenant.KeyRef{{TenantID: "acme2", KeyID: other.ID}, {TenantID: "acme", KeyID: newest.ID}}
 	var puts []clientv3.Op
 	for index := range MaxTombstonesPerTenant - 1 {
-		kept = append(kept, KeyRef{"acme", fmt.Sprintf("%016x", index)})
-		puts = append(puts, clientv3.OpPut(formatTombstoneKey(kept[len(kept)-1]), encodeValue(keyTombstone{})))
+		kept = append(kept, tenant.KeyRef{TenantID: "acme", KeyID: fmt.Sprintf("%016x", index)})
+		puts = append(puts, clientv3.OpPut(formatTombstoneKey(kept[len(kept)-1]), schema.EncodeValue(keyTombstone{})))
 	}
-	_, err := client.runTransaction(ctx, nil, puts, nil)
+	_, err := client.etcd.RunTransaction(ctx, nil, puts, nil)
 	require.NoError(t, err)
-	listTombstones := func() []KeyRef {
-		times, err := client.GetRevocationTimes(ctx, append(slices.Clone(kept), KeyRef{"acme", oldest.ID}))
+	listTombstones := func() []tenant.KeyRef {
+		times, err := client.GetRevocationTimes(ctx, append(slices.Clone(kept), tenant.KeyRef{TenantID: "acme", KeyID: oldest.ID}))
 		require.NoError(t, err)
 		return slices.Collect(maps.Keys(times))
 	}

@@ -9,6 +9,9 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -45,8 +48,8 @@ func (s storedTenant) getExplicitLimits() tenant.Limits {
 }
 
 func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
-	value, err := decodeValue[storedTenant](stored)
-	return value.toTenant(string(stored.Key[len(tenantPrefix):]), stored.CreateRevision, stored.ModRevision), err
+	value, err := schema.DecodeValue[storedTenant](stored)
+	return value.toTenant(string(stored.Key[len(schema.TenantPrefix):]), stored.CreateRevision, stored.ModRevision), err
 }
 
 func (s storedTenant) toTenant(id string, createRevision, modRevision int64) tenant.Tenant {
@@ -85,11 +88,11 @@ func (c TenantStore) CreateTenant(ctx context.Context, id string, limits tenant.
 func (c TenantStore) UpdateTenant(ctx context.Context, id string, changes map[string]json.RawMessage) (tenant.Tenant, error) {
 	return c.writeTenant(ctx, id, func(previous *storedTenant) (tenant.Limits, error) {
 		if previous == nil {
-			return tenant.Limits{}, newNotFoundError("tenant", id)
+			return tenant.Limits{}, metaapi.NewNotFoundError("tenant", id)
 		}
 		limits, err := previous.getExplicitLimits().ApplyChanges(changes)
 		if err != nil {
-			return limits, newInvalidError("invalid_limits", err)
+			return limits, metaapi.NewInvalidError("invalid_limits", err)
 		}
 		return limits, nil
 	})
@@ -98,15 +101,15 @@ func (c TenantStore) UpdateTenant(ctx context.Context, id string, changes map[st
 // writeTenant stores the limits that chooseLimits returns for the tenant's current value, which is nil if there is none.
 func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits func(previous *storedTenant) (tenant.Limits, error)) (tenant.Tenant, error) {
 	if err := tenant.ValidateID(id); err != nil {
-		return tenant.Tenant{}, newInvalidError("invalid_tenant_id", err)
+		return tenant.Tenant{}, metaapi.NewInvalidError("invalid_tenant_id", err)
 	}
-	key := tenantPrefix + id
+	key := schema.TenantPrefix + id
 	var value storedTenant
 	var createRevision int64
-	revision, err := c.updateKeys(ctx, []string{key, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+	revision, err := c.etcd.UpdateKeys(ctx, []string{key, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		var previous *storedTenant
 		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
-			decoded, err := decodeValue[storedTenant](current[key])
+			decoded, err := schema.DecodeValue[storedTenant](current[key])
 			if err != nil {
 				return nil, err
 			}
@@ -117,16 +120,16 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 			return nil, err
 		}
 		if err := limits.WithDefaults().Validate(); err != nil {
-			return nil, newInvalidError("invalid_limits", err)
+			return nil, metaapi.NewInvalidError("invalid_limits", err)
 		}
 		if previous == nil {
 			value = newStoredTenant(limits, rand.Text())
-			return current.planPut(key, encodeValue(value)), current.checkSpace()
+			return current.PlanPut(key, schema.EncodeValue(value)), current.CheckSpace()
 		}
 		value, err = planTenantUpdate(current[key], limits)
-		operations := current.planPut(key, encodeValue(value))
+		operations := current.PlanPut(key, schema.EncodeValue(value))
 		if value.Limits.Retention > previous.Limits.WithDefaults().Retention {
-			operations = append(operations, clientv3.OpPut(criticalChangeKey, encodeBytes(nil)))
+			operations = append(operations, clientv3.OpPut(schema.CriticalChangeKey, schema.EncodeBytes(nil)))
 		}
 		return operations, err // Allowed in a full store: a shorter retention frees space.
 	})
@@ -155,14 +158,14 @@ func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTena
 	return next, err
 }
 
-// GetTenant is a linearizable read of one tenant. Request paths use [View.GetTenant].
+// GetTenant is a linearizable read of one tenant. Request paths use [clusterview.View.GetTenant].
 func (c TenantStore) GetTenant(ctx context.Context, id string) (tenant.Tenant, error) {
-	response, err := c.readKeys(ctx, tenantPrefix+id)
+	response, err := c.etcd.ReadKeys(ctx, schema.TenantPrefix+id)
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
 	if len(response.Kvs) == 0 {
-		return tenant.Tenant{}, newNotFoundError("tenant", id)
+		return tenant.Tenant{}, metaapi.NewNotFoundError("tenant", id)
 	}
 	return decodeTenant(response.Kvs[0])
 }
@@ -182,25 +185,25 @@ func (c TenantStore) DeleteIncarnation(ctx context.Context, ref tenant.Ref) erro
 }
 
 func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func(*mvccpb.KeyValue) (bool, error)) error {
-	wasFound, err := c.deleteKeyIf(ctx, tenantPrefix+id, isMatch,
-		clientv3.OpPut(criticalChangeKey, encodeBytes(nil)),
-		clientv3.OpDelete(apiKeyPrefix+id+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(firstKeyPrefix+id),
-		clientv3.OpDelete(keyTombstonePrefix+id+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(dashboardPrefix+id+"/", clientv3.WithPrefix()))
+	wasFound, err := c.etcd.DeleteKeyIf(ctx, schema.TenantPrefix+id, isMatch,
+		clientv3.OpPut(schema.CriticalChangeKey, schema.EncodeBytes(nil)),
+		clientv3.OpDelete(schema.APIKeyPrefix+id+"/", clientv3.WithPrefix()),
+		clientv3.OpDelete(schema.FirstKeyPrefix+id),
+		clientv3.OpDelete(schema.KeyTombstonePrefix+id+"/", clientv3.WithPrefix()),
+		clientv3.OpDelete(schema.DashboardPrefix+id+"/", clientv3.WithPrefix()))
 	if err == nil && !wasFound {
-		return newNotFoundError("tenant", id)
+		return metaapi.NewNotFoundError("tenant", id)
 	}
 	return err
 }
 
 // GetCriticalChangeRevision returns the revision of the last deletion of a tenant or raise of a retention, or 0.
 func (c TenantStore) GetCriticalChangeRevision(ctx context.Context) (int64, error) {
-	return c.getModRevision(ctx, criticalChangeKey)
+	return c.etcd.GetModRevision(ctx, schema.CriticalChangeKey)
 }
 
 func formatAPIKeyKey(tenantID string, hash tenant.KeyHash) string {
-	return apiKeyPrefix + tenantID + "/" + hash.String()
+	return schema.APIKeyPrefix + tenantID + "/" + hash.String()
 }
 
 // CreateKey creates an API key for a tenant and returns it with its secret, which cannot be read again.
@@ -219,12 +222,12 @@ func (c TenantStore) PutKey(
 ) (tenant.Key, error) {
 	key, err := tenant.NewKeyWithHash(owner, scopes, hash)
 	if err != nil {
-		return tenant.Key{}, newInvalidError("invalid_scopes", err)
+		return tenant.Key{}, metaapi.NewInvalidError("invalid_scopes", err)
 	}
 	key.KeyOptions = options
-	tenantKey, storageKey, markerKey := tenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), firstKeyPrefix+owner.ID
-	tombstoneKey, creationKey := formatTombstoneKey(KeyRef{TenantID: owner.ID, KeyID: key.ID}), keyCreationPrefix+key.ID[:2]
-	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+	tenantKey, storageKey, markerKey := schema.TenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), schema.FirstKeyPrefix+owner.ID
+	tombstoneKey, creationKey := formatTombstoneKey(tenant.KeyRef{TenantID: owner.ID, KeyID: key.ID}), schema.KeyCreationPrefix+key.ID[:2]
+	_, err = c.etcd.UpdateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if err := checkHashIsFree(); err != nil {
 			return nil, err
 		}
@@ -232,28 +235,28 @@ func (c TenantStore) PutKey(
 			return nil, apierror.New(apierror.Invalid, "key_revoked", "API key %s has been revoked, and cannot be stored again: create another key", key.ID)
 		}
 		if current[tenantKey] == nil {
-			return nil, newNotFoundError("tenant", owner.ID)
+			return nil, metaapi.NewNotFoundError("tenant", owner.ID)
 		}
 		stored, err := decodeTenant(current[tenantKey])
 		if err == nil && stored.Ref() != owner {
-			return nil, newNotFoundError("tenant", owner.ID)
+			return nil, metaapi.NewNotFoundError("tenant", owner.ID)
 		}
-		operations := append(current.planPut(storageKey, encodeValue(key)), current.planPut(markerKey, encodeValue(owner.Incarnation))...)
+		operations := append(current.PlanPut(storageKey, schema.EncodeValue(key)), current.PlanPut(markerKey, schema.EncodeValue(owner.Incarnation))...)
 		if current[storageKey] == nil {
-			operations = append(operations, clientv3.OpPut(creationKey, encodeBytes(nil)))
+			operations = append(operations, clientv3.OpPut(creationKey, schema.EncodeBytes(nil)))
 		}
-		return operations, cmp.Or(err, current.checkSpace())
+		return operations, cmp.Or(err, current.CheckSpace())
 	})
 	return key, err
 }
 
 // WasKeyCreated reports whether PutKey has stored a key for this incarnation of a tenant, including one that is now revoked.
 func (c TenantStore) WasKeyCreated(ctx context.Context, owner tenant.Ref) (bool, error) {
-	response, err := c.readKeys(ctx, firstKeyPrefix+owner.ID)
+	response, err := c.etcd.ReadKeys(ctx, schema.FirstKeyPrefix+owner.ID)
 	if err != nil || len(response.Kvs) == 0 {
 		return false, err
 	}
-	return string(response.Kvs[0].Value) == encodeValue(owner.Incarnation), nil
+	return string(response.Kvs[0].Value) == schema.EncodeValue(owner.Incarnation), nil
 }
 
 // ListKeys is a linearizable read of a tenant's keys, ordered by ID.
@@ -261,6 +264,6 @@ func (c TenantStore) ListKeys(ctx context.Context, tenantID string) ([]tenant.Ke
 	if _, err := c.GetTenant(ctx, tenantID); err != nil {
 		return nil, err
 	}
-	keys, _, err := listValues(ctx, c.connection, apiKeyPrefix+tenantID+"/", decodeValue[tenant.Key])
+	keys, _, err := etcdclient.ListValues(ctx, c.etcd, schema.APIKeyPrefix+tenantID+"/", schema.DecodeValue[tenant.Key])
 	return keys, err
 }

@@ -10,6 +10,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -22,8 +26,8 @@ import (
 //  2. A replaced or deleted value stays in etcd's history. So writes have a budget too, which they use until a compaction has passed them.
 //  3. Bytes are counted only while the total exists, which it does from cluster version 3 on.
 const (
-	tenantSpaceKey           = rootPrefix + "tenant-space/total"
-	tenantSpaceAccountPrefix = rootPrefix + "tenant-space/accounts/"
+	tenantSpaceKey           = schema.RootPrefix + "tenant-space/total"
+	tenantSpaceAccountPrefix = schema.RootPrefix + "tenant-space/accounts/"
 	// valueOverheadBytes stands for a value's key, and for the history of the account and the total.
 	valueOverheadBytes = 1 << 10
 )
@@ -99,7 +103,7 @@ func decodeOptionalValue[Value any](stored *mvccpb.KeyValue) (value Value, err e
 	if stored == nil {
 		return value, nil
 	}
-	return decodeValue[Value](stored)
+	return schema.DecodeValue[Value](stored)
 }
 
 func measureValue(value []byte) int64 {
@@ -111,7 +115,7 @@ func measureValue(value []byte) int64 {
 
 // tenantValueChange is the state of one transaction on a value in tenant space.
 type tenantValueChange struct {
-	current    readSet
+	current    etcdclient.ReadSet
 	accountKey string
 	owner      tenant.Tenant
 	account    spaceUsage
@@ -121,34 +125,34 @@ type tenantValueChange struct {
 // planAccounts returns the operations that count a write. They include the account even if nothing is counted, for invariant 1.
 func (c *tenantValueChange) planAccounts(addedBytes, writtenBytes int64) []clientv3.Op {
 	if c.total.Period == 0 {
-		return []clientv3.Op{clientv3.OpPut(c.accountKey, encodeValue(spaceUsage{}))}
+		return []clientv3.Op{clientv3.OpPut(c.accountKey, schema.EncodeValue(spaceUsage{}))}
 	}
 	for _, usage := range []*spaceUsage{&c.account, &c.total.spaceUsage} {
 		usage.StoredBytes += addedBytes
 		usage.WrittenBytes += writtenBytes
 	}
-	return []clientv3.Op{clientv3.OpPut(c.accountKey, encodeValue(c.account)), clientv3.OpPut(tenantSpaceKey, encodeValue(c.total))}
+	return []clientv3.Op{clientv3.OpPut(c.accountKey, schema.EncodeValue(c.account)), clientv3.OpPut(tenantSpaceKey, schema.EncodeValue(c.total))}
 }
 
-// updateTenantValue is updateKeys for one value of owner. It first counts the values of an account that has not been counted.
+// updateTenantValue is UpdateKeys for one value of owner. It first counts the values of an account that has not been counted.
 func (c *connection) updateTenantValue(ctx context.Context, owner tenant.Ref, key string, plan func(context.Context, *tenantValueChange) ([]clientv3.Op, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
 	// All writes conflict on the total, so tenants take turns instead of retrying against each other.
 	slot, err := c.tenantWrites.NewJob(owner.ID, tenant.DefaultWeight).Acquire(ctx)
 	if err != nil {
-		return fmt.Errorf("%w: wait for earlier writes of tenants: %w", ErrUnavailable, err)
+		return fmt.Errorf("%w: wait for earlier writes of tenants: %w", metaapi.ErrUnavailable, err)
 	}
 	defer slot.Release()
-	tenantKey, accountKey := tenantPrefix+owner.ID, formatTenantPath(tenantSpaceAccountPrefix, owner)
+	tenantKey, accountKey := schema.TenantPrefix+owner.ID, formatTenantPath(tenantSpaceAccountPrefix, owner)
 	for isPlanned := false; !isPlanned && err == nil; {
-		_, err = c.updateKeys(ctx, []string{tenantKey, key, accountKey, tenantSpaceKey, fullKey}, func(current readSet) (_ []clientv3.Op, err error) {
+		_, err = c.etcd.UpdateKeys(ctx, []string{tenantKey, key, accountKey, tenantSpaceKey, schema.FullKey}, func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
 			change := tenantValueChange{current: current, accountKey: accountKey}
 			if current[tenantKey] == nil {
-				return nil, newNotFoundError("tenant", owner.ID)
+				return nil, metaapi.NewNotFoundError("tenant", owner.ID)
 			}
 			if change.owner, err = decodeTenant(current[tenantKey]); err != nil || change.owner.Ref() != owner {
-				return nil, cmp.Or(err, newNotFoundError("tenant", owner.ID))
+				return nil, cmp.Or(err, metaapi.NewNotFoundError("tenant", owner.ID))
 			}
 			if change.total, err = decodeOptionalValue[spaceTotal](current[tenantSpaceKey]); err != nil {
 				return nil, err
@@ -169,7 +173,7 @@ func (c *connection) updateTenantValue(ctx context.Context, owner tenant.Ref, ke
 
 func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) (storedBytes int64, err error) {
 	for _, kind := range tenantValueKinds {
-		if _, err := c.scanPrefix(ctx, kind.formatPrefix(owner), func(page []*mvccpb.KeyValue) error {
+		if _, err := c.etcd.ScanPrefix(ctx, kind.formatPrefix(owner), func(page []*mvccpb.KeyValue) error {
 			for _, stored := range page {
 				storedBytes += measureValue(stored.Value)
 			}
@@ -186,15 +190,15 @@ func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) 
 func (c *connection) putTenantValue(ctx context.Context, kind tenantValueKind, owner tenant.Ref, id, value string, checkStored func(*mvccpb.KeyValue) error) error {
 	key := kind.formatPrefix(owner) + id
 	return c.updateTenantValue(ctx, owner, key, func(ctx context.Context, change *tenantValueChange) ([]clientv3.Op, error) {
-		operations := change.current.planPut(key, value)
-		if err := change.current.checkSpace(); err != nil || len(operations) == 0 {
+		operations := change.current.PlanPut(key, value)
+		if err := change.current.CheckSpace(); err != nil || len(operations) == 0 {
 			return nil, err
 		}
 		if err := checkStored(change.current[key]); err != nil {
 			return nil, err
 		}
 		if change.current[key] == nil {
-			existing, err := c.readKeys(ctx, kind.formatPrefix(owner), clientv3.WithPrefix(), clientv3.WithCountOnly())
+			existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(owner), clientv3.WithPrefix(), clientv3.WithCountOnly())
 			if err != nil {
 				return nil, err
 			}
@@ -226,7 +230,7 @@ func (c *connection) deleteTenantValue(ctx context.Context, kind tenantValueKind
 		return append(change.planAccounts(-measureValue(stored.Value), 0), clientv3.OpDelete(key)), nil
 	})
 	if err == nil && createRevision == 0 {
-		return newNotFoundError(kind.name, id)
+		return metaapi.NewNotFoundError(kind.name, id)
 	}
 	return err
 }
@@ -234,21 +238,21 @@ func (c *connection) deleteTenantValue(ctx context.Context, kind tenantValueKind
 // MaintainTenantSpace stores limits, and releases the writes that etcd's history no longer has. compactedRevision is the oldest
 // revision of that history. It returns the bytes that the accounts count. REQUIRES: cluster version 3.
 func (c NodeStore) MaintainTenantSpace(ctx context.Context, limits TenantSpaceLimits, compactedRevision int64) (usedBytes int64, err error) {
-	_, err = c.updateKeys(ctx, []string{tenantSpaceKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err = c.etcd.UpdateKeys(ctx, []string{tenantSpaceKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		total, err := decodeOptionalValue[spaceTotal](current[tenantSpaceKey])
 		if total.Period == 0 || total.getHistoryBytes() > 0 && compactedRevision >= total.PeriodRevision {
 			total.advancePeriod(total.Period + 1)
 			total.PeriodRevision = current[tenantSpaceKey].GetModRevision()
 		}
 		total.TenantSpaceLimits, usedBytes = limits, total.StoredBytes+total.getHistoryBytes()
-		return current.planPut(tenantSpaceKey, encodeValue(total)), err
+		return current.PlanPut(tenantSpaceKey, schema.EncodeValue(total)), err
 	})
 	return usedBytes, err
 }
 
 // ReleaseDeletedTenantSpace removes the accounts of the tenants that are deleted in view. Their values were deleted with them.
-func (c NodeStore) ReleaseDeletedTenantSpace(ctx context.Context, view *View) error {
-	owners, _, err := listValues(ctx, c.connection, tenantSpaceAccountPrefix, func(stored *mvccpb.KeyValue) (tenant.Ref, error) {
+func (c NodeStore) ReleaseDeletedTenantSpace(ctx context.Context, view *clusterview.View) error {
+	owners, _, err := etcdclient.ListValues(ctx, c.etcd, tenantSpaceAccountPrefix, func(stored *mvccpb.KeyValue) (tenant.Ref, error) {
 		id, incarnationText := path.Split(string(stored.Key[len(tenantSpaceAccountPrefix):]))
 		incarnation, err := strconv.ParseUint(incarnationText, 10, 64)
 		return tenant.Ref{ID: path.Clean(id), Incarnation: incarnation}, err
@@ -262,14 +266,14 @@ func (c NodeStore) ReleaseDeletedTenantSpace(ctx context.Context, view *View) er
 }
 
 func (c NodeStore) deleteSpaceAccount(ctx context.Context, accountKey string) error {
-	_, err := c.updateKeys(ctx, []string{accountKey, tenantSpaceKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err := c.etcd.UpdateKeys(ctx, []string{accountKey, tenantSpaceKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[accountKey] == nil || current[tenantSpaceKey] == nil {
 			return nil, nil
 		}
-		account, accountErr := decodeValue[spaceUsage](current[accountKey])
-		total, totalErr := decodeValue[spaceTotal](current[tenantSpaceKey])
+		account, accountErr := schema.DecodeValue[spaceUsage](current[accountKey])
+		total, totalErr := schema.DecodeValue[spaceTotal](current[tenantSpaceKey])
 		total.StoredBytes -= account.StoredBytes
-		return []clientv3.Op{clientv3.OpDelete(accountKey), clientv3.OpPut(tenantSpaceKey, encodeValue(total))}, cmp.Or(accountErr, totalErr)
+		return []clientv3.Op{clientv3.OpDelete(accountKey), clientv3.OpPut(tenantSpaceKey, schema.EncodeValue(total))}, cmp.Or(accountErr, totalErr)
 	})
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 )
@@ -18,8 +20,8 @@ func TestReadinessNamesTheNodesThatBlockAnUpgrade(t *testing.T) {
 	for name, startWaiting := range map[string]func(context.Context, *Client, *node.Node){
 		"with a saved view": func(ctx context.Context, client *Client, _ *node.Node) {
 			saved := &Watcher{client: client}
-			saved.view.Store(NewView(ViewContents{ClusterVersion: firstClusterVersion}))
-			client.startBackground(ctx, func(ctx context.Context) { _ = saved.CheckSavedClusterVersion(ctx) })
+			saved.view.Store(clusterview.NewView(clusterview.ViewContents{ClusterVersion: clusterview.FirstClusterVersion}))
+			client.etcd.StartBackground(ctx, func(ctx context.Context) { _ = saved.CheckSavedClusterVersion(ctx) })
 		},
 		"with an empty disk": func(_ context.Context, client *Client, n *node.Node) { client.Register(n) },
 	} {
@@ -32,8 +34,8 @@ func TestReadinessNamesTheNodesThatBlockAnUpgrade(t *testing.T) {
 			client, err := Connect(Config{Endpoints: []string{startTestServer(t)}}, n)
 			require.NoError(t, err)
 			defer client.Close()
-			_, err = client.runTransaction(ctx, nil, []clientv3.Op{
-				clientv3.OpPut(clusterVersionKey, encodeClusterVersion(firstClusterVersion)), clientv3.OpPut(sessionPrefix+"old-writer", encodeValue(session{})),
+			_, err = client.etcd.RunTransaction(ctx, nil, []clientv3.Op{
+				clientv3.OpPut(schema.ClusterVersionKey, schema.EncodeClusterVersion(clusterview.FirstClusterVersion)), clientv3.OpPut(schema.SessionPrefix+"old-writer", schema.EncodeValue(schema.Session{})),
 			}, nil)
 			require.NoError(t, err)
 			waitForReason := func(expected string) {
@@ -45,7 +47,7 @@ func TestReadinessNamesTheNodesThatBlockAnUpgrade(t *testing.T) {
 
 			startWaiting(ctx, client, n)
 			waitForReason("stop old-writer")
-			_, err = client.deleteKey(ctx, sessionPrefix+"old-writer")
+			_, err = client.etcd.DeleteKey(ctx, schema.SessionPrefix+"old-writer")
 			require.NoError(t, err)
 			waitForReason("the node is starting")
 		})

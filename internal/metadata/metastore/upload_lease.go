@@ -9,6 +9,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 const (
@@ -36,7 +41,7 @@ type UploadLease struct {
 
 // NewObjectName returns a unique pack name that carries the lease.
 func (l *UploadLease) NewObjectName() string {
-	return NewObjectName(l.ID)
+	return packmeta.NewObjectName(l.ID)
 }
 
 // Release ends one use of the lease. Call it once per Acquire, after the commit has returned or was abandoned.
@@ -72,14 +77,14 @@ func buildUploadLeaseComparison(id int64) clientv3.Cmp {
 // formatUploadFenceKey returns the second key of an upload lease. The first cannot be named after the ID, which is
 // known only once it exists. Both are attached to one etcd lease, so they are deleted together.
 func formatUploadFenceKey(id int64) string {
-	return fmt.Sprintf("%s%016x", uploadFencePrefix, id)
+	return fmt.Sprintf("%s%016x", schema.UploadFencePrefix, id)
 }
 
 // checkExists returns ErrLeaseExpired if stored, the result of reading the fence key, is nil.
 func (l *UploadLease) checkExists(stored *mvccpb.KeyValue) error {
 	if stored == nil {
 		l.isExpired.Store(true)
-		return fmt.Errorf("%w: upload lease %d", ErrLeaseExpired, l.ID)
+		return fmt.Errorf("%w: upload lease %d", metaapi.ErrLeaseExpired, l.ID)
 	}
 	return nil
 }
@@ -107,7 +112,7 @@ func (u *UploadLeases) Acquire(ctx context.Context) (*UploadLease, error) {
 	case u.semaphore <- struct{}{}:
 		defer func() { <-u.semaphore }()
 	case <-ctx.Done():
-		return nil, fmt.Errorf("acquire upload lease: %w: %w", ErrUnavailable, ctx.Err())
+		return nil, fmt.Errorf("acquire upload lease: %w: %w", metaapi.ErrUnavailable, ctx.Err())
 	}
 	if u.current != nil && time.Now().Before(u.rotateAt) && u.current.tryRetain() {
 		return u.current, nil
@@ -122,23 +127,23 @@ func (u *UploadLeases) Acquire(ctx context.Context) (*UploadLease, error) {
 }
 
 func (u *UploadLeases) createLease(ctx context.Context) (*UploadLease, error) {
-	etcdLease, err := u.client.grantLease(ctx, uploadLeaseTTL)
+	etcdLease, err := u.client.etcd.GrantLease(ctx, uploadLeaseTTL)
 	if err != nil {
 		return nil, err
 	}
-	key := fmt.Sprintf("%s%016x", uploadLeasePrefix, etcdLease)
-	stored, err := u.client.createLeasedKey(ctx, key, encodeBytes(nil), etcdLease)
+	key := fmt.Sprintf("%s%016x", schema.UploadLeasePrefix, etcdLease)
+	stored, err := u.client.etcd.CreateLeasedKey(ctx, key, schema.EncodeBytes(nil), etcdLease)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := u.client.createLeasedKey(ctx, formatUploadFenceKey(stored.CreateRevision), encodeBytes(nil), etcdLease); err != nil {
+	if _, err := u.client.etcd.CreateLeasedKey(ctx, formatUploadFenceKey(stored.CreateRevision), schema.EncodeBytes(nil), etcdLease); err != nil {
 		return nil, err
 	}
 	leaseContext, revoke := context.WithCancel(u.ctx)
 	lease := &UploadLease{ID: stored.CreateRevision, revoke: revoke}
 	lease.referenceCount.Store(2) // One for the caller, and one that rotation releases.
-	u.client.startBackground(leaseContext, func(ctx context.Context) {
-		u.client.maintainLease(ctx, etcdLease, uploadLeaseTTL)
+	u.client.etcd.StartBackground(leaseContext, func(ctx context.Context) {
+		u.client.etcd.MaintainLease(ctx, etcdLease, uploadLeaseTTL)
 		lease.isExpired.Store(true)
 	})
 	return lease, nil
@@ -160,7 +165,7 @@ func (s UploadLeaseSet) IsGone(id int64) bool {
 
 // ListUploadLeases returns the upload leases at a linearizable revision.
 func (c EntryStore) ListUploadLeases(ctx context.Context) (UploadLeaseSet, error) {
-	ids, revision, err := listValues(ctx, c.connection, uploadLeasePrefix, func(stored *mvccpb.KeyValue) (int64, error) {
+	ids, revision, err := etcdclient.ListValues(ctx, c.etcd, schema.UploadLeasePrefix, func(stored *mvccpb.KeyValue) (int64, error) {
 		return stored.CreateRevision, nil
 	})
 	slices.Sort(ids)

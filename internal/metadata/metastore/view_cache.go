@@ -19,6 +19,9 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -54,7 +57,7 @@ type viewCache struct {
 
 // viewUpdate is the contents of the update file. Its Tenants and Keys are nil.
 type viewUpdate struct {
-	ViewContents
+	clusterview.ViewContents
 	// BaseChecksum covers the payload of the base file, followed by the first LogSize bytes of the log.
 	BaseChecksum uint32 `json:"base_checksum"`
 	LogSize      int    `json:"log_size,omitempty"`
@@ -69,7 +72,7 @@ type tenantChanges struct {
 
 func (c *tenantChanges) addEvents(events []*mvccpb.Event) {
 	for _, event := range events {
-		if key := string(event.Kv.Key); c.isComplete && (strings.HasPrefix(key, tenantPrefix) || strings.HasPrefix(key, apiKeyPrefix)) {
+		if key := string(event.Kv.Key); c.isComplete && (strings.HasPrefix(key, schema.TenantPrefix) || strings.HasPrefix(key, schema.APIKeyPrefix)) {
 			c.events = append(c.events, event)
 		}
 	}
@@ -119,7 +122,7 @@ func readViewFile(path string, contents any) (checksum uint32, err error) {
 }
 
 // load returns the cached view, or nil.
-func (c *viewCache) load() *View {
+func (c *viewCache) load() *clusterview.View {
 	readFile := func(path string, contents any) (checksum uint32, isValid bool) {
 		checksum, err := readViewFile(path, contents)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -127,7 +130,7 @@ func (c *viewCache) load() *View {
 		}
 		return checksum, err == nil
 	}
-	var contents ViewContents
+	var contents clusterview.ViewContents
 	baseChecksum, isValid := readFile(c.path, &contents)
 	if !isValid {
 		return nil
@@ -149,21 +152,21 @@ func (c *viewCache) load() *View {
 }
 
 // applyViewLog changes a view that is not published yet.
-func applyViewLog(view *View, log []byte) error {
+func applyViewLog(view *clusterview.View, log []byte) error {
 	for line := range bytes.Lines(log) {
 		var entry viewLogEntry
 		if err := json.Unmarshal(line, &entry); err != nil {
 			return err
 		}
 		stored := &mvccpb.KeyValue{Key: []byte(entry.Key), Value: entry.Value, CreateRevision: entry.CreateRevision, ModRevision: entry.ModRevision}
-		if err := (viewBuilder{view}).apply(stored, entry.IsDeleted); err != nil {
+		if err := applyConfigurationChange(clusterview.Builder{View: view}, stored, entry.IsDeleted); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func newCachedView(contents ViewContents) *View {
+func newCachedView(contents clusterview.ViewContents) *clusterview.View {
 	for index, cached := range contents.Tenants {
 		contents.Tenants[index].Limits = cached.Limits.WithDefaults() // A limit that was added after the file was saved is zero.
 	}
@@ -172,11 +175,11 @@ func newCachedView(contents ViewContents) *View {
 			contents.Nodes[index].DownSince = time.Now()
 		}
 	}
-	return NewView(contents)
+	return clusterview.NewView(contents)
 }
 
 // saveChanges saves the watcher's view whenever it differs from saved, and a last time when ctx ends.
-func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *View) {
+func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *clusterview.View) {
 	for isRunning := true; isRunning; {
 		select {
 		case <-saved.Changed():
@@ -191,7 +194,7 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 		if err := c.save(view, changes); err != nil {
 			c.baseSize = 0
 			c.logger.Warn("cannot save the view", "path", c.path, "error", err)
-			retry.Sleep(ctx, callTimeout)
+			retry.Sleep(ctx, etcdclient.CallTimeout)
 			continue
 		}
 		saved = view
@@ -204,7 +207,7 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 func waitForUnsavedRevocation(ctx context.Context, watcher *Watcher, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, _ = watcher.WaitUntil(ctx, func(*View) bool { // The only error is the end of ctx.
+	_, _ = watcher.WaitUntil(ctx, func(*clusterview.View) bool { // The only error is the end of ctx.
 		watcher.mutex.Lock()
 		defer watcher.mutex.Unlock()
 		return watcher.unsaved.mayRevokeKeys()
@@ -212,7 +215,7 @@ func waitForUnsavedRevocation(ctx context.Context, watcher *Watcher, timeout tim
 }
 
 // save makes view durable. Without the sync of the directory, a power loss would bring back the previous view and its revoked keys.
-func (c *viewCache) save(view *View, changes tenantChanges) error {
+func (c *viewCache) save(view *clusterview.View, changes tenantChanges) error {
 	if err := c.writeFiles(view, changes); err != nil {
 		return err
 	}
@@ -222,7 +225,7 @@ func (c *viewCache) save(view *View, changes tenantChanges) error {
 	return durable.SyncDirectory(filepath.Dir(c.path))
 }
 
-func (c *viewCache) writeFiles(view *View, changes tenantChanges) (err error) {
+func (c *viewCache) writeFiles(view *clusterview.View, changes tenantChanges) (err error) {
 	if !changes.isComplete || c.logSize >= c.baseSize {
 		c.logSize = 0
 		if c.checksum, c.baseSize, err = writeViewFile(c.path, view.GetContents()); err != nil {
@@ -235,7 +238,7 @@ func (c *viewCache) writeFiles(view *View, changes tenantChanges) (err error) {
 			return err
 		}
 	}
-	_, _, err = writeViewFile(c.path+viewUpdateSuffix, viewUpdate{ViewContents: view.getContentsWithoutTenants(), BaseChecksum: c.checksum, LogSize: c.logSize})
+	_, _, err = writeViewFile(c.path+viewUpdateSuffix, viewUpdate{ViewContents: view.GetContentsWithoutTenants(), BaseChecksum: c.checksum, LogSize: c.logSize})
 	return err
 }
 

@@ -10,6 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
 func TestSavedViewSurvivesPowerLoss(t *testing.T) {
@@ -18,9 +21,9 @@ func TestSavedViewSurvivesPowerLoss(t *testing.T) {
 		syncedCache = newTestCache(t)
 		return os.CopyFS(filepath.Dir(syncedCache.path), os.DirFS(path))
 	}
-	view := NewView(ViewContents{Revision: 1})
+	view := clusterview.NewView(clusterview.ViewContents{Revision: 1})
 	for _, value := range []string{testTenantValue, "", testTenantValue, "", testTenantValue, ""} {
-		view = saveChange(t, cache, view, tenantPrefix+"acme", value)
+		view = saveChange(t, cache, view, schema.TenantPrefix+"acme", value)
 		recovered := syncedCache.load()
 		require.NotNil(t, recovered)
 		require.Equal(t, view.GetContents(), recovered.GetContents())
@@ -30,7 +33,7 @@ func TestSavedViewSurvivesPowerLoss(t *testing.T) {
 func TestRevocationIsAppliedDuringSlowSaveAndSavedWithoutPause(t *testing.T) {
 	const syncDuration = 100 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		cache, watcher, initial := newTestCache(t), &Watcher{advanced: make(chan struct{})}, NewView(ViewContents{})
+		cache, watcher, initial := newTestCache(t), &Watcher{advanced: make(chan struct{})}, clusterview.NewView(clusterview.ViewContents{})
 		cache.syncDirectory = func(string) error {
 			time.Sleep(syncDuration)
 			return nil
@@ -47,7 +50,7 @@ func TestRevocationIsAppliedDuringSlowSaveAndSavedWithoutPause(t *testing.T) {
 			<-isStopped
 		}()
 		applyEvent := func(eventType mvccpb.Event_EventType, id string, revision int64) {
-			stored := &mvccpb.KeyValue{Key: []byte(tenantPrefix + id), Value: []byte(testTenantValue), CreateRevision: revision, ModRevision: revision}
+			stored := &mvccpb.KeyValue{Key: []byte(schema.TenantPrefix + id), Value: []byte(testTenantValue), CreateRevision: revision, ModRevision: revision}
 			require.NoError(t, watcher.applyEvents([]*mvccpb.Event{{Type: eventType, Kv: stored}}, revision))
 			synctest.Wait()
 		}

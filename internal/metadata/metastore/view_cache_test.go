@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -20,27 +22,27 @@ func newTestCache(t *testing.T) *viewCache {
 }
 
 // saveChange returns the successor of view in which key has value, or is deleted if value is empty.
-func saveChange(t *testing.T, cache *viewCache, view *View, key, value string) *View {
-	builder := newViewBuilder(view, view.Revision+1)
+func saveChange(t *testing.T, cache *viewCache, view *clusterview.View, key, value string) *clusterview.View {
+	builder := clusterview.NewBuilder(view, view.Revision+1)
 	event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value), CreateRevision: view.Revision, ModRevision: view.Revision + 1}}
 	if value == "" {
 		event.Type = mvccpb.DELETE
 	}
-	require.NoError(t, builder.apply(event.Kv, value == ""))
+	require.NoError(t, applyConfigurationChange(builder, event.Kv, value == ""))
 	changes := tenantChanges{isComplete: true}
 	changes.addEvents([]*mvccpb.Event{event})
-	require.NoError(t, cache.save(builder.view, changes))
-	require.Equal(t, builder.view.GetContents(), cache.load().GetContents())
-	return builder.view
+	require.NoError(t, cache.save(builder.View, changes))
+	require.Equal(t, builder.View.GetContents(), cache.load().GetContents())
+	return builder.View
 }
 
-var testTenantValue = encodeValue(storedTenant{Limits: tenant.DefaultLimits()})
+var testTenantValue = schema.EncodeValue(storedTenant{Limits: tenant.DefaultLimits()})
 
 func TestCacheWritesOnlyTheChangedTenant(t *testing.T) {
-	cache, partitionKey := newTestCache(t), formatPartitionKey(partitionPrefix, 7)
-	base := saveChange(t, cache, buildLargeView(), partitionKey, encodePartition(Partition{ID: 7, Epoch: 1}))
-	view := saveChange(t, cache, base, tenantPrefix+"acme", testTenantValue)
-	saveChange(t, cache, view, partitionKey, encodePartition(Partition{ID: 7, Epoch: 2}))
+	cache, partitionKey := newTestCache(t), schema.FormatPartitionKey(schema.PartitionPrefix, 7)
+	base := saveChange(t, cache, buildLargeView(), partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, Epoch: 1}))
+	view := saveChange(t, cache, base, schema.TenantPrefix+"acme", testTenantValue)
+	saveChange(t, cache, view, partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, Epoch: 2}))
 	require.Less(t, cache.logSize, 1000)
 	for _, suffix := range []string{viewLogSuffix, viewUpdateSuffix} {
 		data, err := os.ReadFile(cache.path + suffix)
@@ -52,9 +54,9 @@ func TestCacheWritesOnlyTheChangedTenant(t *testing.T) {
 }
 
 func TestCacheEqualsTheViewAcrossRewritesOfItsBase(t *testing.T) {
-	cache, view, random := newTestCache(t), NewView(ViewContents{Revision: 1}), rand.New(rand.NewPCG(1, 1))
+	cache, view, random := newTestCache(t), clusterview.NewView(clusterview.ViewContents{Revision: 1}), rand.New(rand.NewPCG(1, 1))
 	for range 60 {
-		view = saveChange(t, cache, view, fmt.Sprint(tenantPrefix, random.IntN(8)), []string{"", testTenantValue, testTenantValue}[random.IntN(3)])
+		view = saveChange(t, cache, view, fmt.Sprint(schema.TenantPrefix, random.IntN(8)), []string{"", testTenantValue, testTenantValue}[random.IntN(3)])
 		require.Less(t, cache.logSize, cache.baseSize+1000)
 	}
 }

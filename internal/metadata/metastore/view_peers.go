@@ -4,12 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -26,9 +27,6 @@ const (
 	verificationInterval = 100 * time.Millisecond
 	// catchUpTimeout is how long a node waits for the metastore before it polls its peers.
 	catchUpTimeout = 300 * time.Millisecond
-	queueRole      = "queue"
-	gatewayRole    = "gateway"
-	catalogRole    = "catalog"
 )
 
 var (
@@ -78,11 +76,11 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	p := &Peers{views: w, node: n}
 	getTenantsRevision.Handle(n.Mux, func(context.Context, *struct{}) (*revisionResponse, error) {
 		hasLoaded, hasCheckedBucket, view := w.hasLoaded.Load(), p.hasCheckedBucket.Load(), w.GetView()
-		return &revisionResponse{HasLoaded: hasLoaded, HasCheckedBucket: hasCheckedBucket != nil && (*hasCheckedBucket)(), Revision: view.getPeerRevision()}, nil
+		return &revisionResponse{HasLoaded: hasLoaded, HasCheckedBucket: hasCheckedBucket != nil && (*hasCheckedBucket)(), Revision: view.GetPeerRevision()}, nil
 	})
 	getTenants.Handle(n.Mux, func(_ context.Context, request *getTenantsRequest) (*getTenantsResponse, error) {
 		view := w.GetView()
-		if view.getPeerRevision() <= request.Revision {
+		if view.GetPeerRevision() <= request.Revision {
 			return &getTenantsResponse{}, nil
 		}
 		encoded, err := json.Marshal(view.GetContents())
@@ -91,7 +89,9 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	confirmTenants.Handle(n.Mux, func(ctx context.Context, request *confirmTenantsRequest) (*struct{}, error) {
 		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.getComparableRevision(view.Revision) >= request.Revision }); err == nil {
+		if _, err := w.WaitUntil(waitContext, func(view *clusterview.View) bool {
+			return view.GetComparableRevision(view.Revision) >= request.Revision
+		}); err == nil {
 			return &struct{}{}, w.waitUntilRevocationsSaved(ctx)
 		}
 		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
@@ -121,14 +121,14 @@ func (p *Peers) Follow(ctx context.Context) {
 	} else {
 		p.verifyStore(waitContext)
 	}
-	p.views.client.startBackground(ctx, func(ctx context.Context) {
+	p.views.client.etcd.StartBackground(ctx, func(ctx context.Context) {
 		for retry.Sleep(ctx, peerPollInterval) {
 			if p.views.IsSilent() {
 				p.pollPeers(ctx, peerPollTimeout)
 			}
 		}
 	})
-	p.views.client.startBackground(ctx, func(ctx context.Context) {
+	p.views.client.etcd.StartBackground(ctx, func(ctx context.Context) {
 		for retry.Sleep(ctx, verificationInterval) {
 			if p.views.isCatchingUp.Load() && !p.views.IsSilent() {
 				p.verifyStore(ctx)
@@ -141,7 +141,7 @@ var errCatchingUp = apierror.New(apierror.Unavailable, "metastore_unavailable",
 	"this node has not reached a queue node or a catalog that confirms its API keys, so some may be revoked")
 
 // CheckCaughtUp returns an error while no other node has vouched for the keys of a node that calls [Peers.Follow]. A halted view
-// passes, since [View.CheckNotHalted] has the better error.
+// passes, since [clusterview.View.CheckNotHalted] has the better error.
 func (w *Watcher) CheckCaughtUp() error {
 	if w.isCatchingUp.Load() && w.GetView().RollbackEvidence == "" {
 		return errCatchingUp
@@ -152,7 +152,7 @@ func (w *Watcher) CheckCaughtUp() error {
 // pollPeers queries a sample of the nodes. It queries all of them while this node is catching up, or if the sample has no witness.
 func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 	// The metastore's members have no view.
-	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n Node) bool { return n.Role == MemberRole || n.Name == p.node.Name })
+	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n clusterview.Node) bool { return n.Role == clusterview.MemberRole || n.Name == p.node.Name })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if !p.views.isCatchingUp.Load() && p.copyFromNewest(ctx, peers[:min(len(peers), peerPollCount)], timeout) {
 		return
@@ -167,7 +167,7 @@ func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 
 // copyFromNewest copies the newest view of the peers that answer within timeout. It reports whether that succeeded and they
 // include a witness: a node that has read the metastore since its start, or a queue node, without which nothing is ingested.
-func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.Duration) bool {
+func (p *Peers) copyFromNewest(ctx context.Context, peers []clusterview.Node, timeout time.Duration) bool {
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	responses := make([]*revisionResponse, len(peers))
@@ -181,12 +181,12 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.D
 		if response == nil {
 			continue
 		}
-		hasWitness = hasWitness || response.HasLoaded || peers[index].Role == queueRole
+		hasWitness = hasWitness || response.HasLoaded || peers[index].Role == clusterview.QueueRole
 		if response.Revision > newestRevision {
 			newestURL, newestRevision = peers[index].URL, response.Revision
 		}
 	}
-	ctx, cancel = context.WithTimeout(ctx, callTimeout)
+	ctx, cancel = context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
 	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasWitness
 }
@@ -194,16 +194,16 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.D
 // getViewRevision returns a revision up to which the view has every change of tenants and keys.
 func (p *Peers) getViewRevision() int64 {
 	view := p.views.GetView()
-	return view.getComparableRevision(view.Revision)
+	return view.GetComparableRevision(view.Revision)
 }
 
 // fetchTenants returns the view of the node at url, or nil if it has not changed since revision.
-func fetchTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (*ViewContents, error) {
+func fetchTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (*clusterview.ViewContents, error) {
 	response, err := getTenants.Call(ctx, client, url, &getTenantsRequest{Revision: revision})
 	if err != nil || len(response.Contents) == 0 {
 		return nil, err
 	}
-	var contents ViewContents
+	var contents clusterview.ViewContents
 	if err := json.Unmarshal(response.Contents, &contents); err != nil {
 		return nil, err
 	}
@@ -230,46 +230,17 @@ func (p *Peers) copyFrom(ctx context.Context, url string) error {
 	}
 	source := newCachedView(*contents)
 	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
-	if own := p.views.GetView(); hasEqualContents(own, mergePeerView(own, source)) {
-		p.equalRevision.Store(source.getComparableRevision(source.Revision))
+	if own := p.views.GetView(); clusterview.HasEqualContents(own, clusterview.MergePeerView(own, source)) {
+		p.equalRevision.Store(source.GetComparableRevision(source.Revision))
 	} else {
 		p.views.adoptTenants(source)
 	}
 	return nil
 }
 
-// getPeerRevision returns the comparable revision of the last change for which a peer copies v.
-func (v *View) getPeerRevision() int64 {
-	return v.getComparableRevision(max(v.TenantsRevision, v.PartitionsRevision, v.NodesRevision))
-}
-
-// mergePeerView returns source with the nodes of own: nodes that are cut off from the metastore together have no lease in source, but can
-// still serve each other. The queue nodes are those of source, whose partitions name them. So are the gateways,
-// so that all agree on the owner of a quota. REQUIRES: source is not published.
-func mergePeerView(own, source *View) *View {
-	merged := *source
-	isLocalRole := func(n Node) bool { return n.Role != queueRole && n.Role != gatewayRole }
-	merged.Nodes = slices.DeleteFunc(slices.Clone(source.Nodes), isLocalRole)
-	for _, n := range own.Nodes {
-		if index, isFound := merged.findNode(n.Name); !isFound && isLocalRole(n) {
-			merged.Nodes = slices.Insert(merged.Nodes, index, n)
-		}
-	}
-	keepDownTimes(&merged, own)
-	keepUnrestoredTenants(&merged, own)
-	return &merged
-}
-
-// hasEqualContents compares two views except for their revisions.
-func hasEqualContents(a, b *View) bool {
-	contents := a.GetContents()
-	contents.Revision = b.Revision
-	return reflect.DeepEqual(contents, b.GetContents())
-}
-
 // ConfirmTenants brings the tenants and keys of this node's view to the nodes of the given roles, whether they have a lease or not.
 // It returns those that have not saved them when ctx ends, sorted by name. That can include this node.
-func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirmed []Node) {
+func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirmed []clusterview.Node) {
 	view := p.views.GetView()
 	request := &confirmTenantsRequest{Revision: view.TenantsRevision, SourceURL: p.node.URL}
 	failures := make([]error, len(view.Nodes))

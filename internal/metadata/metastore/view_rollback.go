@@ -9,19 +9,21 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // findRevivedKey returns evidence of a rollback if the configuration stored, which is that of loaded, has an API key that was revoked
 // in previous. It is empty otherwise. The store's revision is no evidence once it has passed that of previous again.
-func findRevivedKey(previous, loaded *View, stored []*mvccpb.KeyValue) (evidence string) {
-	if previous.RollbackEvidence != "" || GetRestoreGeneration(previous.Revision) != GetRestoreGeneration(loaded.Revision) {
+func findRevivedKey(previous, loaded *clusterview.View, stored []*mvccpb.KeyValue) (evidence string) {
+	if previous.RollbackEvidence != "" || clusterview.GetRestoreGeneration(previous.Revision) != clusterview.GetRestoreGeneration(loaded.Revision) {
 		return "" // A restore without the whole change log brings back keys.
 	}
 	for _, value := range stored {
 		var hash tenant.KeyHash
-		if !strings.HasPrefix(string(value.Key), apiKeyPrefix) || value.CreateRevision > previous.getFinalRevision() ||
-			hash.UnmarshalText([]byte(path.Base(string(value.Key)))) != nil || previous.keys.Has(keyItem{hash: hash}) {
+		if !strings.HasPrefix(string(value.Key), schema.APIKeyPrefix) || value.CreateRevision > previous.GetFinalRevision() ||
+			hash.UnmarshalText([]byte(path.Base(string(value.Key)))) != nil || previous.HasKey(hash) {
 			continue
 		}
 		return fmt.Sprintf("it has API key %s of revision %d, which a node has seen revoked by revision %d", hash.FormatID(), value.CreateRevision, previous.Revision)
@@ -35,14 +37,14 @@ func (p *Peers) verifyStore(ctx context.Context) {
 	pollContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
 	defer cancel()
 	view := p.views.GetView()
-	verifiers := append(view.ListNodes(queueRole), view.ListNodes(catalogRole)...)
+	verifiers := append(view.ListNodes(clusterview.QueueRole), view.ListNodes(clusterview.CatalogRole)...)
 	results := make(chan bool, len(verifiers))
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, peer := range verifiers {
 		group.Go(func() {
 			response, err := getTenantsRevision.Call(pollContext, p.node.RPC, peer.URL, &struct{}{})
-			results <- err == nil && (peer.Role == queueRole && response.HasLoaded || response.HasCheckedBucket)
+			results <- err == nil && (peer.Role == clusterview.QueueRole && response.HasLoaded || response.HasCheckedBucket)
 		})
 	}
 	isVerified := len(verifiers) == 0

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 )
 
@@ -28,11 +31,11 @@ func saveViewWithoutKeys(t *testing.T, client *Client) (path string) {
 func TestQueueNodeHaltsAStoreThatRevivesAKey(t *testing.T) {
 	ctx, client := startTestClient(t)
 	key := createTestKey(t, client, "acme")
-	queueNode, process := nodetest.Start(t, queueRole, "queue-0"), connectTestClient(t, client.endpoints[0].url)
+	queueNode, process := nodetest.Start(t, clusterview.QueueRole, "queue-0"), connectTestClient(t, client.etcd.Endpoints[0].URL)
 	const storageID = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
-	_, err := client.endpoints[0].kv.Put(ctx, recordPrefix+StorageIDRecordName, encodeBytes([]byte(storageID)))
+	_, err := client.etcd.Endpoints[0].KV.Put(ctx, schema.RecordPrefix+metaapi.StorageIDRecordName, schema.EncodeBytes([]byte(storageID)))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(queueNode.DataDirectory, StorageIDRecordName), formatSavedID([]byte(storageID)), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(queueNode.DataDirectory, metaapi.StorageIDRecordName), formatSavedID([]byte(storageID)), 0o600))
 	require.NoError(t, process.BindToCluster(queueNode))
 
 	view, err := process.WatchView(saveViewWithoutKeys(t, client)).Refresh(ctx)
@@ -50,37 +53,37 @@ func TestKeyThatIsNewerThanTheSavedViewIsNoEvidence(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, findRevivedKey(previous, loaded, stored))
 
-	withoutKeys := NewView(ViewContents{Revision: loaded.Revision})
+	withoutKeys := clusterview.NewView(clusterview.ViewContents{Revision: loaded.Revision})
 	require.NotEmpty(t, findRevivedKey(withoutKeys, loaded, stored))
-	require.Empty(t, findRevivedKey(withoutKeys, NewView(ViewContents{Revision: RestoreRevisionBump}), stored), "a restore may lack a revocation")
+	require.Empty(t, findRevivedKey(withoutKeys, clusterview.NewView(clusterview.ViewContents{Revision: clusterview.RestoreRevisionBump}), stored), "a restore may lack a revocation")
 }
 
 func TestGatewayAcceptsNoKeyUntilTheStoreIsVerified(t *testing.T) {
-	for _, role := range []string{queueRole, catalogRole} {
+	for _, role := range []string{clusterview.QueueRole, clusterview.CatalogRole} {
 		t.Run(role, func(t *testing.T) {
 			ctx, client := startTestClient(t)
 			createTestKey(t, client, "acme")
-			verifier, otherGateway := nodetest.Start(t, role, "verifier"), nodetest.Start(t, gatewayRole, "other")
+			verifier, otherGateway := nodetest.Start(t, role, "verifier"), nodetest.Start(t, clusterview.GatewayRole, "other")
 			client.Register(verifier)
 			client.Register(otherGateway)
 			otherViews := client.WatchView("")
 			otherViews.ServePeers(otherGateway)
-			_, err := otherViews.WaitUntil(ctx, func(view *View) bool { return len(view.Nodes) == 2 })
+			_, err := otherViews.WaitUntil(ctx, func(view *clusterview.View) bool { return len(view.Nodes) == 2 })
 			require.NoError(t, err)
 			verifierViews, hasCheckedBucket := &Watcher{}, new(atomic.Bool)
-			verifierViews.view.Store(NewView(ViewContents{}))
+			verifierViews.view.Store(clusterview.NewView(clusterview.ViewContents{}))
 			verifierViews.ServePeers(verifier).ReportBucketCheck(hasCheckedBucket.Load)
 
 			views := client.WatchView("")
 			_, err = views.Refresh(ctx)
 			require.NoError(t, err)
-			peers := views.ServePeers(nodetest.Start(t, gatewayRole, "new"))
+			peers := views.ServePeers(nodetest.Start(t, clusterview.GatewayRole, "new"))
 			peers.Follow(ctx)
 			peers.verifyStore(ctx)
 			require.ErrorIs(t, views.CheckCaughtUp(), errCatchingUp)
 
-			verifierViews.hasLoaded.Store(role == queueRole)
-			hasCheckedBucket.Store(role == catalogRole)
+			verifierViews.hasLoaded.Store(role == clusterview.QueueRole)
+			hasCheckedBucket.Store(role == clusterview.CatalogRole)
 			require.Eventually(t, func() bool { return views.CheckCaughtUp() == nil }, time.Minute, 10*time.Millisecond)
 		})
 	}

@@ -12,6 +12,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -20,7 +24,7 @@ import (
 func TestTenantLifecycle(t *testing.T) {
 	ctx, client := startTestClient(t)
 	watcher := client.WatchView("")
-	empty, err := watcher.WaitUntil(ctx, func(view *View) bool { return view.Revision > 0 })
+	empty, err := watcher.WaitUntil(ctx, func(view *clusterview.View) bool { return view.Revision > 0 })
 	require.NoError(t, err)
 	first, err := connectWithLostReply(t, client).PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)
@@ -97,25 +101,25 @@ func TestRefreshPassesWritesOutsideTheView(t *testing.T) {
 func TestNodeRegistersAgainAfterLosingItsLease(t *testing.T) {
 	ctx, client := startTestClient(t)
 	watcher := client.WatchView("")
-	waitForNode := func(condition func(Node) bool) Node {
+	waitForNode := func(condition func(clusterview.Node) bool) clusterview.Node {
 		t.Helper()
-		view, err := watcher.WaitUntil(ctx, func(view *View) bool { return len(view.Nodes) == 1 && condition(view.Nodes[0]) })
+		view, err := watcher.WaitUntil(ctx, func(view *clusterview.View) bool { return len(view.Nodes) == 1 && condition(view.Nodes[0]) })
 		require.NoError(t, err)
 		return view.Nodes[0]
 	}
 	registration := client.Register(&node.Node{Name: "writer-0", Role: "writer", URL: "http://writer-0"})
-	first := waitForNode(Node.IsAvailable)
+	first := waitForNode(clusterview.Node.IsAvailable)
 	require.NoError(t, client.SetNodeDraining(ctx, "writer-0", true))
-	client.revokeLease(ctx, clientv3.LeaseID(first.Lease))
-	second := waitForNode(func(n Node) bool { return n.IsLive && n.Lease != first.Lease })
+	client.etcd.RevokeLease(ctx, clientv3.LeaseID(first.Lease))
+	second := waitForNode(func(n clusterview.Node) bool { return n.IsLive && n.Lease != first.Lease })
 	require.True(t, second.IsDraining)
 	require.True(t, apierror.HasCode(client.RemoveNode(ctx, "writer-0"), "node_is_live"))
 
-	require.Eventually(t, func() bool { return registration.GetLease() == second.Lease }, callTimeout, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return registration.GetLease() == second.Lease }, etcdclient.CallTimeout, 20*time.Millisecond)
 	require.NoError(t, registration.MarkStopping(ctx))
-	waitForNode(func(n Node) bool { return n.IsStopping })
+	waitForNode(func(n clusterview.Node) bool { return n.IsStopping })
 	registration.Close()
-	require.NotZero(t, waitForNode(func(n Node) bool { return !n.IsLive }).DownSince)
+	require.NotZero(t, waitForNode(func(n clusterview.Node) bool { return !n.IsLive }).DownSince)
 	require.NoError(t, client.RemoveNode(ctx, "writer-0"))
 	view, err := watcher.Refresh(ctx)
 	require.NoError(t, err)
@@ -124,8 +128,8 @@ func TestNodeRegistersAgainAfterLosingItsLease(t *testing.T) {
 
 func TestWatcherStartsFromItsCache(t *testing.T) {
 	ctx, client := startTestClient(t)
-	proxy := startStallingProxy(t, client.endpoints[0].url)
-	proxy.requests.stall()
+	proxy := etcdtest.StartStallingProxy(t, client.etcd.Endpoints[0].URL)
+	proxy.Requests.Stall()
 	path := filepath.Join(t.TempDir(), "view")
 	_, err := client.PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)
@@ -133,7 +137,7 @@ func TestWatcherStartsFromItsCache(t *testing.T) {
 	require.NoError(t, err)
 	client.Close()
 
-	offline := connectTestClient(t, proxy.url)
+	offline := connectTestClient(t, proxy.URL)
 	require.Equal(t, expected.GetContents(), offline.WatchView(path).GetView().GetContents())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -148,7 +152,7 @@ func TestStoredFormat(t *testing.T) {
 		`"query_read_bytes_per_second":5,"query_memory_bytes":6,"query_timeout":"7s","weight":8,"retention":"9h"}`
 	key := `{"id":"abababababababab","tenant":{"id":"acme","incarnation":5},"hash":"` + hash + `","scopes":["ingest"]}`
 	partition := `{"id":12,"members":["q0","q1","q2"],"kind":"overflow","state":"active","reserved_for":{"id":"acme","incarnation":5},"owner":"w0","owner_lease":77,"epoch":3}`
-	builder := newViewBuilder(NewView(ViewContents{}), 9)
+	builder := clusterview.NewBuilder(clusterview.NewView(clusterview.ViewContents{}), 9)
 	for _, pair := range [][2]string{
 		{"controller", `"c0"`},
 		{"gc-suspended", `"reason"`},
@@ -161,15 +165,15 @@ func TestStoredFormat(t *testing.T) {
 		{"added-by-a-newer-release", ``},
 	} {
 		stored := &mvccpb.KeyValue{Key: []byte("zorvane/config/" + pair[0]), Value: []byte("\x01" + pair[1]), CreateRevision: 5, ModRevision: 6, Lease: 77}
-		require.NoError(t, builder.apply(stored, false))
+		require.NoError(t, applyConfigurationChange(builder, stored, false))
 	}
-	require.Equal(t, "\x01"+partition, encodePartition(builder.view.Partitions[0]))
-	require.Equal(t, "\x01[4,18446744073709551615]", encodePosition(Position{Offset: 4, Checksum: 1<<64 - 1}))
+	require.Equal(t, "\x01"+partition, schema.EncodePartition(builder.View.Partitions[0]))
+	require.Equal(t, "\x01[4,18446744073709551615]", schema.EncodePosition(clusterview.Position{Offset: 4, Checksum: 1<<64 - 1}))
 
 	golden, err := os.ReadFile("testdata/view-cache-v1")
 	require.NoError(t, err)
 	cache := viewCache{path: filepath.Join(t.TempDir(), "view")}
-	require.NoError(t, cache.save(builder.view, tenantChanges{}))
+	require.NoError(t, cache.save(builder.View, tenantChanges{}))
 	encoded, err := os.ReadFile(cache.path)
 	require.NoError(t, err)
 	// Members may be added to version 1, but the released ones keep their names, values and order.
@@ -181,36 +185,36 @@ func TestStoredFormat(t *testing.T) {
 	}
 	for _, file := range [][]byte{encoded, golden} {
 		require.NoError(t, os.WriteFile(cache.path, file, 0o600))
-		require.Equal(t, builder.view.GetContents(), cache.load().GetContents())
+		require.Equal(t, builder.View.GetContents(), cache.load().GetContents())
 	}
 
-	require.Error(t, builder.apply(&mvccpb.KeyValue{Key: []byte(tenantPrefix + "acme"), Value: []byte("\x02{}")}, false))
+	require.Error(t, applyConfigurationChange(builder, &mvccpb.KeyValue{Key: []byte(schema.TenantPrefix + "acme"), Value: []byte("\x02{}")}, false))
 }
 
-func buildLargeView() *View {
-	contents := ViewContents{Revision: 1}
+func buildLargeView() *clusterview.View {
+	contents := clusterview.ViewContents{Revision: 1}
 	for index := range 4000 {
 		owner := tenant.Tenant{ID: fmt.Sprint("tenant-", index), Incarnation: 1, Limits: tenant.DefaultLimits()}
 		contents.Tenants = append(contents.Tenants, owner)
 		contents.Keys = append(contents.Keys, tenant.Key{Tenant: owner.Ref(), Hash: tenant.HashSecret(owner.ID)})
 	}
 	for index := range 1200 {
-		contents.Partitions = append(contents.Partitions, Partition{ID: uint32(index)})
+		contents.Partitions = append(contents.Partitions, clusterview.Partition{ID: uint32(index)})
 	}
-	return NewView(contents)
+	return clusterview.NewView(contents)
 }
 
 func BenchmarkViewUpdate(b *testing.B) {
 	for name, stored := range map[string]*mvccpb.KeyValue{
-		"tenant":    {Key: []byte(tenantPrefix + "tenant-7"), Value: []byte(encodeValue(storedTenant{Limits: tenant.DefaultLimits()}))},
-		"partition": {Key: []byte(formatPartitionKey(partitionPrefix, 7)), Value: []byte(encodePartition(Partition{ID: 7}))},
+		"tenant":    {Key: []byte(schema.TenantPrefix + "tenant-7"), Value: []byte(schema.EncodeValue(storedTenant{Limits: tenant.DefaultLimits()}))},
+		"partition": {Key: []byte(schema.FormatPartitionKey(schema.PartitionPrefix, 7)), Value: []byte(schema.EncodePartition(clusterview.Partition{ID: 7}))},
 	} {
 		b.Run(name, func(b *testing.B) {
 			view := buildLargeView()
 			for b.Loop() {
-				builder := newViewBuilder(view, view.Revision+1)
-				require.NoError(b, builder.apply(stored, false))
-				view = builder.view
+				builder := clusterview.NewBuilder(view, view.Revision+1)
+				require.NoError(b, applyConfigurationChange(builder, stored, false))
+				view = builder.View
 			}
 		})
 	}

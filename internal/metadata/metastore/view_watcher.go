@@ -4,27 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-// Watcher keeps a [View] current. While the metastore is unavailable it keeps the last one.
+// Watcher keeps a [clusterview.View] current. While the metastore is unavailable it keeps the last one.
 type Watcher struct {
 	client           *Client
-	view             atomic.Pointer[View]
+	view             atomic.Pointer[clusterview.View]
 	progressRequests chan struct{}
 	// hasLoaded is set by the first read of the metastore. isCatchingUp is set while no other node has vouched for the view's keys.
 	hasLoaded, isCatchingUp atomic.Bool
 	// appliedAt is when appliedRevision was last set, or nil.
 	appliedAt atomic.Pointer[time.Time]
 	// initialView is the view before the first save. It is nil if there is no cache.
-	initialView *View
+	initialView *clusterview.View
 
 	// mutex guards the fields below, and changes of view.
 	mutex sync.Mutex
@@ -50,31 +53,26 @@ const rollbackDetectionTimeout = time.Minute
 // the node can serve before it reaches the metastore. A missing or damaged file is ignored.
 func (c *Client) WatchView(cachePath string) *Watcher {
 	w := &Watcher{client: c, progressRequests: make(chan struct{}, 1), advanced: make(chan struct{})}
-	w.view.Store(NewView(ViewContents{}))
+	w.view.Store(clusterview.NewView(clusterview.ViewContents{}))
 	if cachePath != "" {
 		cache := &viewCache{path: cachePath, logger: c.logger}
 		if cached := cache.load(); cached != nil {
 			w.view.Store(cached)
 		}
 		w.initialView = w.GetView()
-		c.startBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, w.initialView) })
+		c.etcd.StartBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, w.initialView) })
 	}
-	c.startBackground(context.Background(), w.run)
+	c.etcd.StartBackground(context.Background(), w.run)
 	return w
 }
 
-// ViewSource supplies the newest known view. [Watcher] implements it.
-type ViewSource interface {
-	GetView() *View
-}
-
 // GetView returns the newest view without blocking. Before the first load it is empty, with revision 0.
-func (w *Watcher) GetView() *View {
+func (w *Watcher) GetView() *clusterview.View {
 	return w.view.Load()
 }
 
 // WaitUntil returns the first observed view for which condition is true.
-func (w *Watcher) WaitUntil(ctx context.Context, condition func(*View) bool) (*View, error) {
+func (w *Watcher) WaitUntil(ctx context.Context, condition func(*clusterview.View) bool) (*clusterview.View, error) {
 	for {
 		view := w.GetView()
 		if condition(view) {
@@ -83,14 +81,14 @@ func (w *Watcher) WaitUntil(ctx context.Context, condition func(*View) bool) (*V
 		select {
 		case <-view.Changed():
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for view: %w: %w", ErrUnavailable, ctx.Err())
+			return nil, fmt.Errorf("wait for view: %w: %w", metaapi.ErrUnavailable, ctx.Err())
 		}
 	}
 }
 
 // Refresh returns a view that includes every change that finished before the call. It costs one linearizable read, so
 // a caller that unauthenticated requests can trigger should share and pace its calls.
-func (w *Watcher) Refresh(ctx context.Context) (*View, error) {
+func (w *Watcher) Refresh(ctx context.Context) (*clusterview.View, error) {
 	revision, err := w.client.ReadRevision(ctx)
 	if err != nil {
 		return nil, err
@@ -100,8 +98,8 @@ func (w *Watcher) Refresh(ctx context.Context) (*View, error) {
 
 // WaitForRevision returns a view that includes every change up to revision. Its own Revision is lower if nothing in
 // the configuration changed in between.
-func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
 	for {
 		w.mutex.Lock()
@@ -116,9 +114,9 @@ func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, e
 		}
 		select {
 		case <-advanced:
-		case <-time.After(progressRetryInterval):
+		case <-time.After(etcdclient.ProgressRetryInterval):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for revision %d at %d: %w: %w", revision, appliedRevision, ErrUnavailable, ctx.Err())
+			return nil, fmt.Errorf("wait for revision %d at %d: %w: %w", revision, appliedRevision, metaapi.ErrUnavailable, ctx.Err())
 		}
 	}
 }
@@ -129,7 +127,7 @@ func (w *Watcher) run(ctx context.Context) {
 		view, err := w.load(ctx)
 		if err == nil {
 			delay = retry.Backoff{}
-			err = w.client.watchPrefix(ctx, configPrefix, view.Revision, view.Restore.Revision != 0, w.progressRequests, w.applyEvents)
+			err = w.client.etcd.WatchPrefix(ctx, schema.ConfigPrefix, view.Revision, view.Restore.Revision != 0, w.progressRequests, w.applyEvents)
 		}
 		if !delay.Wait(ctx) {
 			return
@@ -139,7 +137,7 @@ func (w *Watcher) run(ctx context.Context) {
 }
 
 // load replaces the view, and returns the new one.
-func (w *Watcher) load(ctx context.Context) (*View, error) {
+func (w *Watcher) load(ctx context.Context) (*clusterview.View, error) {
 	w.mutex.Lock()
 	w.adoptedRevision = 0
 	w.mutex.Unlock()
@@ -149,7 +147,7 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 	// A view that was saved on the disk of a bound node is this cluster's, unless its store was halted.
 	previous := w.GetView()
 	if previous.RollbackEvidence == "" && w.client.binding.wasBound {
-		if err := w.client.checkNotRolledBack(ctx, previous.getFinalRevision()); err != nil && !errors.Is(err, ErrRolledBack) {
+		if err := w.client.etcd.CheckNotRolledBack(ctx, previous.GetFinalRevision()); err != nil && !errors.Is(err, metaapi.ErrRolledBack) {
 			return nil, err
 		}
 	}
@@ -159,7 +157,7 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 	}
 	evidence := findRevivedKey(previous, view, stored)
 	if evidence != "" && w.client.binding.wasBound {
-		if err := w.client.haltUnconditionally(ctx, evidence); err != nil {
+		if err := w.client.etcd.HaltUnconditionally(ctx, evidence); err != nil {
 			return nil, err
 		}
 		if view, err = w.client.LoadView(ctx); err != nil {
@@ -172,14 +170,14 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 		return nil, errViewAhead
 	}
 	w.adoptedRevision, w.unsaved = 0, tenantChanges{}
-	if view.Revision < w.GetView().getFinalRevision() {
+	if view.Revision < w.GetView().GetFinalRevision() {
 		w.regressedAt = time.Now()
 	}
 	if evidence != "" { // The saved view of an unbound node may be another cluster's, so a verifier decides.
 		w.isCatchingUp.Store(true)
 	}
-	keepDownTimes(view, w.GetView())
-	keepUnrestoredTenants(view, w.GetView())
+	clusterview.KeepDownTimes(view, w.GetView())
+	clusterview.KeepUnrestoredTenants(view, w.GetView())
 	w.publishLocked(view, view.Revision)
 	w.hasLoaded.Store(true)
 	return view, nil
@@ -193,7 +191,7 @@ func (w *Watcher) IsRollbackSuspected() bool {
 }
 
 // SilenceTimeout is the longest time for which a watcher that reaches the metastore hears nothing from it.
-const SilenceTimeout = probeInterval + probeTimeout
+const SilenceTimeout = etcdclient.ProbeInterval + etcdclient.ProbeTimeout
 
 // IsSilent reports whether the watcher has heard nothing for SilenceTimeout, or has never reached the metastore.
 func (w *Watcher) IsSilent() bool {
@@ -202,51 +200,24 @@ func (w *Watcher) IsSilent() bool {
 }
 
 // LoadView reads the whole configuration at a linearizable revision. A long-running process uses a [Watcher].
-func (c *Client) LoadView(ctx context.Context) (*View, error) {
+func (c *Client) LoadView(ctx context.Context) (*clusterview.View, error) {
 	view, _, err := c.loadConfiguration(ctx)
 	return view, err
 }
 
 // loadConfiguration is LoadView, and also returns the stored values.
-func (c *Client) loadConfiguration(ctx context.Context) (*View, []*mvccpb.KeyValue, error) {
-	results, revision, err := listValues(ctx, c.connection, configPrefix, func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
+func (c *Client) loadConfiguration(ctx context.Context) (*clusterview.View, []*mvccpb.KeyValue, error) {
+	results, revision, err := etcdclient.ListValues(ctx, c.etcd, schema.ConfigPrefix, func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
 	if err != nil {
 		return nil, nil, err
 	}
-	builder := newViewBuilder(NewView(ViewContents{Revision: revision}), revision)
+	builder := clusterview.NewBuilder(clusterview.NewView(clusterview.ViewContents{Revision: revision}), revision)
 	for _, stored := range results {
-		if err := builder.apply(stored, false); err != nil {
+		if err := applyConfigurationChange(builder, stored, false); err != nil {
 			return nil, nil, err
 		}
 	}
-	return builder.view, results, nil
-}
-
-// keepDownTimes copies DownSince into an unpublished view for the nodes that were already down in the previous one.
-func keepDownTimes(view, previous *View) {
-	for index, n := range view.Nodes {
-		if before, isFound := previous.GetNode(n.Name); isFound && !before.IsLive && !n.IsLive {
-			view.Nodes[index].DownSince = before.DownSince
-		}
-	}
-}
-
-// keepUnrestoredTenants sets UnrestoredTenants of an unpublished view. A gateway that finish-restore cannot reach may still accept
-// their events, so the other nodes must not forget them when they reach the restored store, or a halted one before it.
-func keepUnrestoredTenants(view, previous *View) {
-	if view.UnrestoredTenants = nil; view.Restore.Revision == 0 && view.RollbackEvidence == "" {
-		return
-	}
-	refs := slices.Clone(previous.UnrestoredTenants)
-	for known := range previous.Tenants() {
-		refs = append(refs, known.Ref())
-	}
-	for _, ref := range refs {
-		current, exists := view.GetTenant(ref.ID)
-		if ref.Incarnation > uint64(view.Restore.Revision) && (!exists || current.Incarnation != ref.Incarnation) {
-			view.UnrestoredTenants = append(view.UnrestoredTenants, ref)
-		}
-	}
+	return builder.View, results, nil
 }
 
 func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
@@ -257,13 +228,13 @@ func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
 	}
 	view := w.GetView()
 	if len(events) > 0 {
-		builder := newViewBuilder(view, revision)
+		builder := clusterview.NewBuilder(view, revision)
 		for _, event := range events {
-			if err := builder.apply(event.Kv, event.Type == mvccpb.DELETE); err != nil {
+			if err := applyConfigurationChange(builder, event.Kv, event.Type == mvccpb.DELETE); err != nil {
 				return err
 			}
 		}
-		view = builder.view
+		view = builder.View
 		w.unsaved.addEvents(events)
 	}
 	w.publishLocked(view, revision)
@@ -271,7 +242,7 @@ func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
 }
 
 // takeUnsavedChanges returns the view, and how its tenants and keys differ from those of the previous call.
-func (w *Watcher) takeUnsavedChanges() (*View, tenantChanges) {
+func (w *Watcher) takeUnsavedChanges() (*clusterview.View, tenantChanges) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	changes := w.unsaved
@@ -303,15 +274,15 @@ func (w *Watcher) waitUntilRevocationsSaved(ctx context.Context) error {
 		w.mutex.Unlock()
 		isRunning := retry.Sleep(ctx, savePollInterval)
 		if w.mutex.Lock(); !isRunning {
-			return fmt.Errorf("wait until the view is saved: %w: %w", ErrUnavailable, ctx.Err())
+			return fmt.Errorf("wait until the view is saved: %w: %w", metaapi.ErrUnavailable, ctx.Err())
 		}
 	}
 	return nil
 }
 
-func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
+func (w *Watcher) publishLocked(view *clusterview.View, appliedRevision int64) {
 	if previous := w.view.Swap(view); previous != view {
-		close(previous.changed)
+		previous.MarkReplaced()
 	}
 	w.appliedRevision = appliedRevision
 	w.appliedAt.Store(new(time.Now()))
@@ -321,15 +292,15 @@ func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
 
 var errViewAhead = errors.New("the view has newer tenants from another node")
 
-// adoptTenants replaces the view with source, if that is newer. Some nodes stay as they were (see mergePeerView), so the
+// adoptTenants replaces the view with source, if that is newer. Some nodes stay as they were (see clusterview.MergePeerView), so the
 // watch cannot continue from it, and the watcher loads a whole view when it next reaches the metastore.
-func (w *Watcher) adoptTenants(source *View) {
+func (w *Watcher) adoptTenants(source *clusterview.View) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	own := w.GetView()
-	if source.getComparableRevision(source.Revision) <= own.getComparableRevision(own.Revision) {
+	if source.GetComparableRevision(source.Revision) <= own.GetComparableRevision(own.Revision) {
 		return
 	}
 	w.adoptedRevision, w.unsaved = source.Revision, tenantChanges{}
-	close(w.view.Swap(mergePeerView(own, source)).changed)
+	w.view.Swap(clusterview.MergePeerView(own, source)).MarkReplaced()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -21,8 +22,8 @@ func CheckClaimedRange(ctx context.Context, store metastore.PartitionStore, queu
 	defer cancel()
 	backlog, err := queueClient.GetBacklog(queueContext, r.Partition, queue.Position(r.Claimed))
 	if errors.Is(err, queue.ErrDiverged) {
-		loss := metastore.Loss{Partition: r.Partition, StartOffset: r.Committed.Offset, EndOffset: metastore.UnboundedOffset, Time: clock.Now()}
-		return errors.Join(err, store.ResetPartition(ctx, metastore.Reset{Partition: r.Partition, Previous: r.Committed, Next: r.Committed, Losses: []metastore.Loss{loss}}))
+		loss := clusterview.Loss{Partition: r.Partition, StartOffset: r.Committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: clock.Now()}
+		return errors.Join(err, store.ResetPartition(ctx, metastore.Reset{Partition: r.Partition, Previous: r.Committed, Next: r.Committed, Losses: []clusterview.Loss{loss}}))
 	}
 	if err == nil && backlog.Trimmed.Offset > r.Committed.Offset {
 		// Either r is stale, or a restore has lost the commit and has not recorded that loss yet.

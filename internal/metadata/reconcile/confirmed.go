@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -19,7 +20,7 @@ func CheckConfirmedPosition(ctx context.Context, store metastore.PartitionStore,
 		return false, err
 	}
 	if _, err = queueClient.GetBacklog(ctx, partition, queue.Position(confirmed)); errors.Is(err, queue.ErrDiverged) {
-		return false, store.RecordLoss(ctx, metastore.Loss{Partition: partition, IsClaims: true, Time: clock.Now()})
+		return false, store.RecordLoss(ctx, clusterview.Loss{Partition: partition, IsClaims: true, Time: clock.Now()})
 	}
 	return err == nil, err
 }

@@ -7,6 +7,7 @@ package reconcile
 import (
 	"context"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -14,7 +15,7 @@ import (
 
 // RewindPartition seals and drains a partition that has diverged from its committed position, and moves that position back to
 // the first record that was acknowledged after the loss.
-func RewindPartition(ctx context.Context, store metastore.PartitionStore, queueClient queue.Client, partition uint32, committed metastore.Position) error {
+func RewindPartition(ctx context.Context, store metastore.PartitionStore, queueClient queue.Client, partition uint32, committed clusterview.Position) error {
 	status, err := queueClient.Seal(ctx, partition, nil)
 	if err != nil {
 		return err
@@ -24,10 +25,10 @@ func RewindPartition(ctx context.Context, store metastore.PartitionStore, queueC
 		return err
 	}
 	// A writer may have claimed records after the committed position before they were lost.
-	loss := metastore.Loss{
-		Partition: partition, StartOffset: committed.Offset, EndOffset: metastore.UnboundedOffset, Time: clock.Now(),
+	loss := clusterview.Loss{
+		Partition: partition, StartOffset: committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: clock.Now(),
 	}
-	return store.ResetPartition(ctx, metastore.Reset{Partition: partition, Previous: committed, Next: metastore.Position(next), Losses: []metastore.Loss{loss}})
+	return store.ResetPartition(ctx, metastore.Reset{Partition: partition, Previous: committed, Next: clusterview.Position(next), Losses: []clusterview.Loss{loss}})
 }
 
 func findFirstUncommitted(ctx context.Context, store metastore.PartitionStore, queueClient queue.Client, partition uint32, status queue.Status) (queue.Position, error) {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -20,7 +22,7 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
 	for range 30 {
-		created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive})
+		created, err := leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionShared, State: clusterview.PartitionActive})
 		require.NoError(t, err)
 		id := created[0].ID
 		appendRecords := func(count int) queue.Position {
@@ -42,7 +44,7 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 		for committed != end {
 			result, err := records.Read(ctx, queue.ReadRequest{Partition: id, From: committed})
 			require.NoError(t, err)
-			advance := metastore.Advance{Partition: id, Epoch: 1, Previous: metastore.Position(committed), Next: metastore.Position(result.Next), Generation: result.Generation}
+			advance := metastore.Advance{Partition: id, Epoch: 1, Previous: clusterview.Position(committed), Next: clusterview.Position(result.Next), Generation: result.Generation}
 			_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
 			require.NoError(t, err)
 			committed = result.Next
@@ -50,12 +52,12 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 		rollBack()
 		newEnd := appendRecords(random.IntN(12))
 
-		require.NoError(t, RewindPartition(ctx, client.PartitionStore, records, id, metastore.Position(committed)))
+		require.NoError(t, RewindPartition(ctx, client.PartitionStore, records, id, clusterview.Position(committed)))
 		positions, err := client.GetPositions(ctx, id)
 		require.NoError(t, err)
-		require.Equal(t, metastore.Position(expected), positions[id])
-		_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: id, Epoch: 1, Previous: positions[id], Next: metastore.Position(end)}}})
-		require.ErrorIs(t, err, metastore.ErrFenced, "a delayed commit of the lost history")
+		require.Equal(t, clusterview.Position(expected), positions[id])
+		_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: id, Epoch: 1, Previous: positions[id], Next: clusterview.Position(end)}}})
+		require.ErrorIs(t, err, metaapi.ErrFenced, "a delayed commit of the lost history")
 		view, err := client.LoadView(ctx)
 		require.NoError(t, err)
 		for offset := range max(end.Offset, newEnd.Offset) + 1 {

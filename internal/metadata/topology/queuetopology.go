@@ -3,14 +3,14 @@
 package topology
 
 import (
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
 // New returns the topology that source describes.
-func New(source metastore.ViewSource) queue.Topology { return topology{source: source} }
+func New(source clusterview.ViewSource) queue.Topology { return topology{source: source} }
 
-type topology struct{ source metastore.ViewSource }
+type topology struct{ source clusterview.ViewSource }
 
 func (t topology) GetPartition(id uint32) (queue.Partition, bool) {
 	partition, exists := t.source.GetView().GetPartition(id)
@@ -48,9 +48,9 @@ func (t topology) GetNodeURL(name string) (string, bool) {
 
 func (t topology) WatchChanges() <-chan struct{} { return t.source.GetView().Changed() }
 
-func convertPartition(partition metastore.Partition) queue.Partition {
-	converted := queue.Partition{ID: partition.ID, Members: partition.Members, Initialized: partition.State != metastore.PartitionCreating}
-	if partition.Kind == metastore.PartitionClaims {
+func convertPartition(partition clusterview.Partition) queue.Partition {
+	converted := queue.Partition{ID: partition.ID, Members: partition.Members, Initialized: partition.State != clusterview.PartitionCreating}
+	if partition.Kind == clusterview.PartitionClaims {
 		converted.Class = queue.ClassClaims
 	}
 	return converted

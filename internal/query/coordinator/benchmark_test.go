@@ -17,7 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	protocoljson "github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -54,7 +54,7 @@ func BenchmarkPanelBesideScans(b *testing.B) {
 	panel := newRequest("SELECT service, count(*) FROM logs WHERE duration >= 500 GROUP BY service")
 	panel.NoCache, panel.Tenant.ID = true, "quiet"
 	for i := range 10 {
-		storage.Commit(b, metastore.Stream{Tenant: panel.Tenant.Ref()}, generateEvents(i*tinyFile, tinyFile))
+		storage.Commit(b, packmeta.Stream{Tenant: panel.Tenant.Ref()}, generateEvents(i*tinyFile, tinyFile))
 	}
 	scan := newRequest("SELECT count(*) FROM logs WHERE regexp_matches(padding, '[a-f]{4}[0-9]+(a|b).*[c-e]{5}')")
 	scan.NoCache = true

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -28,7 +28,7 @@ import (
 
 var (
 	owner         = tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.DefaultLimits()}
-	logs          = metastore.Stream{Tenant: owner.Ref(), Table: tenant.Logs}
+	logs          = packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Logs}
 	defaultConfig = worker.Config{CPUSlots: 2, MemoryBytes: 4 << 30, CacheBytes: 256 << 20}
 )
 

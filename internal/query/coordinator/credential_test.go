@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
@@ -20,13 +20,13 @@ func TestOnlyNewerViewRejectsKey(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile)
 	n := nodetest.Start(t, routing.Role, "worker-0")
 	owner, knownHash, absentHash := newRequest(sumSQL).Tenant, tenant.HashSecret("known"), tenant.HashSecret("absent")
-	view := metastore.NewView(metastore.ViewContents{
+	view := clusterview.NewView(clusterview.ViewContents{
 		Revision: workerRevision,
-		Nodes:    []metastore.Node{{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true}},
+		Nodes:    []clusterview.Node{{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true}},
 		Tenants:  []tenant.Tenant{owner},
 		Keys:     []tenant.Key{{Tenant: owner.Ref(), Hash: knownHash}},
 	})
-	getView := func() *metastore.View { return view }
+	getView := func() *clusterview.View { return view }
 	coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
 	client := queryclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
 	runQuery := func(hash tenant.KeyHash, gatewayRevision int64) error {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
@@ -20,7 +20,7 @@ func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.
 		return nil, err
 	}
 	// The catalog that listed the files can have a weaker bound than the one that ended the wait.
-	if response.Snapshot >= snapshot && !metastore.IsRestoredBetween(snapshot, response.Snapshot) {
+	if response.Snapshot >= snapshot && !clusterview.IsRestoredBetween(snapshot, response.Snapshot) {
 		response.Lag = new(time.Duration(0))
 	}
 	return response, nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/cputime"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
@@ -147,7 +147,7 @@ func TestStalledReadsOfOneTenantDelayNoOther(t *testing.T) {
 		}
 		quiet := newRequest(sumSQL)
 		quiet.Tenant.ID, quiet.Tenant.Incarnation = "quiet", 2
-		quietFile := storage.Commit(t, metastore.Stream{Tenant: quiet.Tenant.Ref()}, generateEvents(0, tinyFile))
+		quietFile := storage.Commit(t, packmeta.Stream{Tenant: quiet.Tenant.Ref()}, generateEvents(0, tinyFile))
 		storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
 			if name == quietFile.Object {
 				return nil

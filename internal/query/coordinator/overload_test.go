@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -36,7 +36,7 @@ func TestRefreshWaitsForNoReadOfManyScanningTenants(t *testing.T) {
 			request := newRequest(sumSQL)
 			request.Tenant.ID, request.Tenant.Incarnation = fmt.Sprint("noisy", index), uint64(index+2)
 			for event := range filesPerTenant {
-				storage.Commit(t, metastore.Stream{Tenant: request.Tenant.Ref()}, generateEvents(event, 1))
+				storage.Commit(t, packmeta.Stream{Tenant: request.Tenant.Ref()}, generateEvents(event, 1))
 			}
 			scans.Go(func() {
 				_, err := cluster.Query(t.Context(), request)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -15,7 +15,7 @@ import (
 
 // addIntermediateFile adds a large file as an intermediate merge would: later than its events, and without token filters.
 func addIntermediateFile(t *testing.T, storage *coordinatortest.Storage, firstSequence int) {
-	storage.AddFile(logs, storage.Commit(t, metastore.Stream{Tenant: owner.Ref(), Table: tenant.Spans}, generateEvents(firstSequence, largeFile)))
+	storage.AddFile(logs, storage.Commit(t, packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Spans}, generateEvents(firstSequence, largeFile)))
 }
 
 func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
@@ -46,7 +46,7 @@ func TestLookupUsesTheCachesOfEachFilesWorker(t *testing.T) {
 	storage, _ := createStorage(t, largeFile)
 	storage.Compact(t, logs)
 	for index := 1; index < fileCount; index++ {
-		other := metastore.Stream{Tenant: tenant.Ref{ID: fmt.Sprint("other-", index)}, Table: tenant.Logs}
+		other := packmeta.Stream{Tenant: tenant.Ref{ID: fmt.Sprint("other-", index)}, Table: tenant.Logs}
 		storage.Commit(t, other, generateEvents(index*largeFile, largeFile))
 		storage.Compact(t, other)
 		storage.AddFile(logs, storage.GetFiles(other)[0])

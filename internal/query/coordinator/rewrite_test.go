@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -85,7 +85,7 @@ func createMixedKindCluster(t *testing.T) *coordinatortest.Cluster {
 	values := []any{int64(7), 7.0, "7", "7.0", int64(1), 1.0, int64(0), 0.0, math.Copysign(0, -1), 2.5, true, "true", "-", nil}
 	// The last four change their length or have several lowercase forms.
 	names := []string{"Ab", "ab", "7", "\u212a", "İ", "ſ", "ΟΔΟΣ", "οδος"}
-	for _, stream := range []metastore.Stream{logs, spans} {
+	for _, stream := range []packmeta.Stream{logs, spans} {
 		for file := range int64(2) {
 			events := make([]batch.Event, 16)
 			for index := range events {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -19,7 +20,7 @@ const (
 )
 
 // Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux.
-func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metastore.View) {
+func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *clusterview.View) {
 	c := New(Dependencies{
 		Name:     n.Name,
 		Worker:   w,

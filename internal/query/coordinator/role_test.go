@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -19,13 +19,13 @@ import (
 func TestQueriesOverRPCWhileWorkersStop(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, mediumFile, mediumFile, mediumFile, mediumFile, mediumFile)
 	var nodes []*node.Node
-	var records []metastore.Node
+	var records []clusterview.Node
 	for i := range 3 {
 		n := nodetest.Start(t, routing.Role, fmt.Sprint("worker-", i))
-		nodes, records = append(nodes, n), append(records, metastore.Node{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true})
+		nodes, records = append(nodes, n), append(records, clusterview.Node{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true})
 	}
-	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: records})
-	getView := func() *metastore.View { return view }
+	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: records})
+	getView := func() *clusterview.View { return view }
 	for _, n := range nodes {
 		coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -25,12 +25,12 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-var spans = metastore.Stream{Tenant: owner.Ref(), Table: tenant.Spans}
+var spans = packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Spans}
 
 // createTables returns a storage with random logs and spans, and the statements that load the same into DuckDB.
 func createTables(t *testing.T) (storage *coordinatortest.Storage, script string) {
 	storage, random := coordinatortest.NewStorage(), rand.New(rand.NewPCG(1, 2))
-	for _, stream := range []metastore.Stream{logs, spans} {
+	for _, stream := range []packmeta.Stream{logs, spans} {
 		var lines []byte
 		for file := range int64(3) {
 			events := make([]batch.Event, 2000)

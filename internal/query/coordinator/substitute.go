@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -29,7 +29,7 @@ func (e *execution) substituteInputs(ctx context.Context, history *planHistory, 
 	}
 	// Without an answer, the query scans the compacted files.
 	replacements, _ := e.coordinator.dependencies.Catalog.ListReplacements(ctx, catalogclient.ReplacementRequest{
-		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: warmSnapshot,
+		Stream: packmeta.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: warmSnapshot,
 	})
 	for _, replacement := range replacements {
 		inputs, outputs := e.selectOverlapping(replacement.Inputs), e.selectOverlapping(replacement.Outputs)

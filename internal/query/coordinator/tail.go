@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
@@ -77,7 +77,7 @@ func (s *sharedTails) executePoll(ctx context.Context, e *execution, listing *ca
 func (e *execution) pinCommits(ctx context.Context, listing *catalogclient.Listing) {
 	table, _ := tenant.ParseTable(e.plan.Table) // listFiles has checked it.
 	e.coordinator.dependencies.Catalog.PinCommits(ctx, catalogclient.Pin{
-		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: cmp.Or(e.request.AfterSnapshot, listing.Snapshot),
+		Stream: packmeta.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: cmp.Or(e.request.AfterSnapshot, listing.Snapshot),
 	})
 }
 

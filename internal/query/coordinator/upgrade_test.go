@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -23,14 +23,14 @@ func TestCoordinatorSendsNoTaskToWorkersOfThePreviousRelease(t *testing.T) {
 	const fileCount = 24
 	storage, _ := createStorage(t, slices.Repeat([]int{mediumFile}, fileCount)...)
 	var nodes []*node.Node
-	var records []metastore.Node
+	var records []clusterview.Node
 	for index := range routing.MinShardSize {
 		n := nodetest.Start(t, routing.Role, fmt.Sprint("worker-", index))
-		nodes, records = append(nodes, n), append(records, metastore.Node{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true})
+		nodes, records = append(nodes, n), append(records, clusterview.Node{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true})
 	}
-	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: records})
+	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: records})
 	upgraded := nodes[0]
-	coordinator.Serve(upgraded, worker.New(defaultConfig, storage.Store, upgraded.Logger, upgraded.Metrics), storage, func() *metastore.View { return view })
+	coordinator.Serve(upgraded, worker.New(defaultConfig, storage.Store, upgraded.Logger, upgraded.Metrics), storage, func() *clusterview.View { return view })
 	for _, n := range nodes[1:] {
 		queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 		rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask").Handle(n.Mux, func(context.Context, *worker.TaskRequest) (*worker.Result, error) {

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -32,7 +32,7 @@ type Client struct {
 }
 
 // NewClient returns a client of the query workers in the current view.
-func NewClient(client *rpc.Client, getView func() *metastore.View) *Client {
+func NewClient(client *rpc.Client, getView func() *clusterview.View) *Client {
 	return &Client{
 		Router: NewRouter(client, getView, ""),
 		SendQuery: func(ctx context.Context, node routing.Node, request *Request) (*Response, error) {
@@ -42,7 +42,7 @@ func NewClient(client *rpc.Client, getView func() *metastore.View) *Client {
 }
 
 // NewRouter returns a router that probes every worker but localName. A coordinator's entry for itself has no URL.
-func NewRouter(client *rpc.Client, getView func() *metastore.View, localName string) *routing.Router {
+func NewRouter(client *rpc.Client, getView func() *clusterview.View, localName string) *routing.Router {
 	return routing.NewRouter(getView, func(ctx context.Context, node routing.Node) error {
 		if node.Name == localName {
 			return nil

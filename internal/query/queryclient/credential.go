@@ -1,7 +1,7 @@
 package queryclient
 
 import (
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -20,7 +20,7 @@ type Credential struct {
 }
 
 // IsRevoked reports whether view proves that the key is no longer valid.
-func (c *Credential) IsRevoked(view *metastore.View) bool {
+func (c *Credential) IsRevoked(view *clusterview.View) bool {
 	_, _, isFound := view.GetKey(c.KeyHash)
 	return !isFound && view.Revision > c.ViewRevision
 }

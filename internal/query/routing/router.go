@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/shuffleshard"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -25,12 +25,12 @@ const MinShardSize = 4
 const positionRetention = time.Minute
 
 // Node is a query worker.
-type Node = metastore.Node
+type Node = clusterview.Node
 
 // Router tracks the workers and their health. It sends probes only for calls, so it is idle without
 // queries. It is safe for concurrent use.
 type Router struct {
-	getView func() *metastore.View
+	getView func() *clusterview.View
 	ping    func(context.Context, Node) error
 
 	mutex  sync.Mutex // guards health and its values
@@ -38,7 +38,7 @@ type Router struct {
 }
 
 // NewRouter returns a router over the workers in the current view. ping checks that a worker responds, and may fail with ErrUnreachable.
-func NewRouter(getView func() *metastore.View, ping func(context.Context, Node) error) *Router {
+func NewRouter(getView func() *clusterview.View, ping func(context.Context, Node) error) *Router {
 	return &Router{getView: getView, ping: ping, health: map[string]*nodeHealth{}}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -34,8 +34,8 @@ func newTestRouter(nodes []Node) *Router {
 }
 
 func newProbingRouter(nodes []Node, ping func(context.Context, Node) error) *Router {
-	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
-	return NewRouter(func() *metastore.View { return view }, ping)
+	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: nodes})
+	return NewRouter(func() *clusterview.View { return view }, ping)
 }
 
 func TestDeadWorkerKeepsItsPositionForAMinute(t *testing.T) {

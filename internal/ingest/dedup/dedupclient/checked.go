@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -37,7 +38,7 @@ func PrepareClaims(ctx context.Context, store metastore.PartitionStore, queueCli
 type CheckedClaimer struct {
 	Claimer Claimer
 	// Views is the source from which Claimer reads the losses.
-	Views metastore.ViewSource
+	Views clusterview.ViewSource
 	Store metastore.PartitionStore
 	Queue queue.Client
 	// Outages, unless it is nil, makes Claim return [UnverifiedWinner] in place of an error while a winner's partition stays unavailable.
@@ -56,7 +57,7 @@ func (c CheckedClaimer) Claim(ctx context.Context, claims []Claim) ([]Location, 
 
 // checkWinnersExist returns an error, or sets the winner to UnverifiedWinner, if it may be in a loss that view lacks. PrepareClaims has
 // checked the partitions of claims.
-func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *metastore.View, claims []Claim, winners []Location) error {
+func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *clusterview.View, claims []Claim, winners []Location) error {
 	lastOffsets := map[uint32]uint64{}
 	for index, winner := range winners {
 		if winner.Partition != claims[index].Location.Partition {

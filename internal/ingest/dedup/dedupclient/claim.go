@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/platform/shuffleshard"
@@ -81,10 +82,10 @@ func DecodeClaims(claims []Claim, data []byte) ([]Claim, error) {
 
 // CountShards returns the number of claim shards, or 0 before bootstrap. The
 // controller creates all shards in one transaction and never changes their number.
-func CountShards(view *metastore.View) int {
+func CountShards(view *clusterview.View) int {
 	count := 0
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims {
+		if partition.Kind == clusterview.PartitionClaims {
 			count = max(count, partition.ClaimShard+1)
 		}
 	}
@@ -97,12 +98,12 @@ func getShardIndex(requestID [16]byte, shardCount int) int {
 }
 
 // SelectReplicas returns the deduplicators that keep a shard loaded, in different zones and the preferred one first.
-func SelectReplicas(view *metastore.View, shardIndex int) []metastore.Node {
-	var available []metastore.Node
+func SelectReplicas(view *clusterview.View, shardIndex int) []clusterview.Node {
+	var available []clusterview.Node
 	for _, n := range view.ListNodes(Role) {
 		if n.IsAvailable() {
 			available = append(available, n)
 		}
 	}
-	return shuffleshard.SelectAcrossZones(fmt.Sprint("claims/", shardIndex), available, metastore.Node.GetNameAndZone, replicaCount)
+	return shuffleshard.SelectAcrossZones(fmt.Sprint("claims/", shardIndex), available, clusterview.Node.GetNameAndZone, replicaCount)
 }

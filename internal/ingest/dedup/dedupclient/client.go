@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -26,18 +27,18 @@ type Claimer interface {
 // Client makes claims. It is safe for concurrent use.
 type Client struct {
 	rpc       *rpc.Client
-	views     metastore.ViewSource
+	views     clusterview.ViewSource
 	store     metastore.PartitionStore
 	procedure rpc.Procedure[ClaimRequest, ClaimResponse]
 }
 
 // NewClient returns a client that finds the deduplicators in views, and confirms their answers in store.
-func NewClient(client *rpc.Client, views metastore.ViewSource, store metastore.PartitionStore) *Client {
+func NewClient(client *rpc.Client, views clusterview.ViewSource, store metastore.PartitionStore) *Client {
 	return &Client{rpc: client, views: views, store: store, procedure: ClaimProcedure}
 }
 
 // NewLookupClient is NewClient for a client that logs no claim. So a claim that it returns as its own winner has won nothing.
-func NewLookupClient(client *rpc.Client, views metastore.ViewSource, store metastore.PartitionStore) *Client {
+func NewLookupClient(client *rpc.Client, views clusterview.ViewSource, store metastore.PartitionStore) *Client {
 	return &Client{rpc: client, views: views, store: store, procedure: LookupProcedure}
 }
 
@@ -83,7 +84,7 @@ func (c *Client) findOldestClaims(ctx context.Context, claims []Claim) ([]Locati
 }
 
 // claimInShard sets locations[i] to the winner of claims[i] for each i in indexes, and returns the prefix that decided them.
-func (c *Client) claimInShard(ctx context.Context, view *metastore.View, number int, claims []Claim, indexes []int, locations []Location) (metastore.ClaimLogPrefix, error) {
+func (c *Client) claimInShard(ctx context.Context, view *clusterview.View, number int, claims []Claim, indexes []int, locations []Location) (metastore.ClaimLogPrefix, error) {
 	selected := make([]Claim, len(indexes))
 	for i, index := range indexes {
 		selected[i] = claims[index]
@@ -100,7 +101,7 @@ func (c *Client) claimInShard(ctx context.Context, view *metastore.View, number 
 }
 
 // callReplicas returns the first answer. It calls the next replica when one fails or is slow.
-func (c *Client) callReplicas(ctx context.Context, replicas []metastore.Node, request *ClaimRequest) (*ClaimResponse, error) {
+func (c *Client) callReplicas(ctx context.Context, replicas []clusterview.Node, request *ClaimRequest) (*ClaimResponse, error) {
 	if len(replicas) == 0 {
 		return nil, errors.New("no deduplicator is available")
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -102,7 +102,7 @@ func (c *logCopier) copyNextRecords(ctx context.Context) (isComplete bool, err e
 func (c *logCopier) confirmSource(ctx context.Context, end queue.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if err := c.store.RaiseConfirmedPosition(ctx, c.source, metastore.Position(end)); err != nil {
+	if err := c.store.RaiseConfirmedPosition(ctx, c.source, clusterview.Position(end)); err != nil {
 		return err
 	}
 	_, err := c.store.GetConfirmedPosition(ctx, c.source)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -13,10 +14,10 @@ import (
 
 // MoveStore is the part of [metastore.Leadership] that a [LogMover] uses. Its writes fail once another controller is elected.
 type MoveStore interface {
-	GetConfirmedPosition(ctx context.Context, partition uint32) (metastore.Position, error)
-	RaiseConfirmedPosition(ctx context.Context, partition uint32, position metastore.Position) error
-	AbandonClaims(ctx context.Context, partition metastore.Partition) error
-	DeletePartition(ctx context.Context, partition metastore.Partition) error
+	GetConfirmedPosition(ctx context.Context, partition uint32) (clusterview.Position, error)
+	RaiseConfirmedPosition(ctx context.Context, partition uint32, position clusterview.Position) error
+	AbandonClaims(ctx context.Context, partition clusterview.Partition) error
+	DeletePartition(ctx context.Context, partition clusterview.Partition) error
 }
 
 // ExpirySchedule holds the positions to which the claims partitions will be trimmed.
@@ -58,9 +59,9 @@ type LogMover struct {
 
 // MoveClaims copies the draining partitions at the start of log to the active one that follows them, and deletes them. After an
 // error, the next call continues. It is safe on a stale view, because a state never goes back and a sealed target refuses the copy.
-func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) error {
-	targetIndex := slices.IndexFunc(log, func(p metastore.Partition) bool { return p.State != metastore.PartitionDraining })
-	if targetIndex <= 0 || log[targetIndex].State != metastore.PartitionActive {
+func (m *LogMover) MoveClaims(ctx context.Context, log []clusterview.Partition) error {
+	targetIndex := slices.IndexFunc(log, func(p clusterview.Partition) bool { return p.State != clusterview.PartitionDraining })
+	if targetIndex <= 0 || log[targetIndex].State != clusterview.PartitionActive {
 		return nil
 	}
 	sources, target := log[:targetIndex], log[targetIndex].ID
@@ -81,7 +82,7 @@ func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) er
 }
 
 // copySource seals or abandons source, and gives target its claims and ticks. predecessor is the last partition before target.
-func (m *LogMover) copySource(ctx context.Context, source metastore.Partition, predecessor, target uint32, isAbandoned bool) error {
+func (m *LogMover) copySource(ctx context.Context, source clusterview.Partition, predecessor, target uint32, isAbandoned bool) error {
 	if isAbandoned {
 		if err := m.abandonSource(ctx, source); err != nil {
 			return err
@@ -102,7 +103,7 @@ func (m *LogMover) copySource(ctx context.Context, source metastore.Partition, p
 }
 
 // prepareCopier keeps the progress of an earlier call for the same partitions.
-func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition, predecessor, target uint32, isAbandoned bool) (*logCopier, error) {
+func (m *LogMover) prepareCopier(ctx context.Context, source clusterview.Partition, predecessor, target uint32, isAbandoned bool) (*logCopier, error) {
 	if copier := m.copiers[source.ID]; copier != nil && copier.target == target {
 		return copier, nil
 	}
@@ -120,7 +121,7 @@ func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition
 	return copier, nil
 }
 
-func (m *LogMover) sealAndCopyClaims(ctx context.Context, copier *logCopier, source metastore.Partition) error {
+func (m *LogMover) sealAndCopyClaims(ctx context.Context, copier *logCopier, source clusterview.Partition) error {
 	if err := copier.copyUpToLastTick(ctx); err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (m *LogMover) sealAndCopyClaims(ctx context.Context, copier *logCopier, sou
 	return copier.copySealedClaims(ctx)
 }
 
-func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) error {
+func (m *LogMover) sealSource(ctx context.Context, source clusterview.Partition) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if _, err := m.Queue.Seal(ctx, source.ID, nil); !errors.Is(err, queue.ErrDeleted) {
@@ -140,7 +141,7 @@ func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) e
 }
 
 // abandonSource first checks that the copy is possible. The fence stops the shard until then, which may still work from memory.
-func (m *LogMover) abandonSource(ctx context.Context, source metastore.Partition) error {
+func (m *LogMover) abandonSource(ctx context.Context, source clusterview.Partition) error {
 	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
 	if errors.Is(err, metastore.ErrNoConfirmedPosition) {
 		confirmed, err = m.confirmNewestLog(ctx, source)
@@ -158,7 +159,7 @@ func (m *LogMover) abandonSource(ctx context.Context, source metastore.Partition
 }
 
 // confirmNewestLog confirms source up to the end of the newest log in a majority of its members.
-func (m *LogMover) confirmNewestLog(ctx context.Context, source metastore.Partition) (metastore.Position, error) {
+func (m *LogMover) confirmNewestLog(ctx context.Context, source clusterview.Partition) (clusterview.Position, error) {
 	var ends []queue.LogEnd
 	failures := []error{metastore.ErrNoConfirmedPosition}
 	for _, name := range source.Members {
@@ -172,13 +173,13 @@ func (m *LogMover) confirmNewestLog(ctx context.Context, source metastore.Partit
 		}
 	}
 	if len(ends) <= queue.ReplicaCount/2 {
-		return metastore.Position{}, errors.Join(failures...)
+		return clusterview.Position{}, errors.Join(failures...)
 	}
-	newest := metastore.Position(slices.MaxFunc(ends, queue.LogEnd.Compare).Position)
+	newest := clusterview.Position(slices.MaxFunc(ends, queue.LogEnd.Compare).Position)
 	return newest, m.Store.RaiseConfirmedPosition(ctx, source.ID, newest)
 }
 
-func (m *LogMover) copyConfirmedClaims(ctx context.Context, copier *logCopier, source metastore.Partition) error {
+func (m *LogMover) copyConfirmedClaims(ctx context.Context, copier *logCopier, source clusterview.Partition) error {
 	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
 	if err != nil {
 		return err
@@ -195,7 +196,7 @@ func (m *LogMover) copyConfirmedClaims(ctx context.Context, copier *logCopier, s
 	return copier.appendRecords(ctx, nil, confirmed.Offset) // An earlier call may have failed to store a tick at this offset.
 }
 
-func (m *LogMover) readFromAnyMember(ctx context.Context, source metastore.Partition, fromOffset uint64, end metastore.Position) (*queue.PrefixRecords, error) {
+func (m *LogMover) readFromAnyMember(ctx context.Context, source clusterview.Partition, fromOffset uint64, end clusterview.Position) (*queue.PrefixRecords, error) {
 	request := &queue.PrefixRequest{Partition: source.ID, FromOffset: fromOffset, End: queue.Position(end), MaxBytes: copyReadBytes}
 	var failures []error
 	for _, name := range source.Members {
@@ -211,14 +212,14 @@ func (m *LogMover) readFromAnyMember(ctx context.Context, source metastore.Parti
 }
 
 // deleteSource deletes an abandoned source only from the metastore. Its members drop their replicas when they see that.
-func (m *LogMover) deleteSource(ctx context.Context, source metastore.Partition, target uint32, isAbandoned bool) error {
+func (m *LogMover) deleteSource(ctx context.Context, source clusterview.Partition, target uint32, isAbandoned bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status, err := m.Queue.Status(ctx, target)
 	if err != nil {
 		return err
 	}
-	if err := m.Store.RaiseConfirmedPosition(ctx, target, metastore.Position(status.End)); err != nil {
+	if err := m.Store.RaiseConfirmedPosition(ctx, target, clusterview.Position(status.End)); err != nil {
 		return err
 	}
 	if !isAbandoned {

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -38,7 +38,7 @@ func (p MoveProgress) getLastCopiedEnd() CopiedEnd {
 }
 
 // planCopy sets the progress of c and the position at which it starts. A second copy of a claim would expire later than the first.
-func (m *LogMover) planCopy(ctx context.Context, c *logCopier, source metastore.Partition, isAbandoned bool) error {
+func (m *LogMover) planCopy(ctx context.Context, c *logCopier, source clusterview.Partition, isAbandoned bool) error {
 	stored, err := m.Expiry.LoadMoveProgress(ctx, source.ClaimShard)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (m *LogMover) planCopy(ctx context.Context, c *logCopier, source metastore.
 		}
 	}
 	// After a rollback, target lacks copied claims, or younger claims of source reuse the offsets of the ticks.
-	isValid, err := m.hasPosition(ctx, metastore.Partition{ID: c.target}, progress.getLastCopiedEnd().Target, false)
+	isValid, err := m.hasPosition(ctx, clusterview.Partition{ID: c.target}, progress.getLastCopiedEnd().Target, false)
 	if isValid {
 		isValid, err = m.hasPosition(ctx, source, start, isAbandoned)
 	}
@@ -91,12 +91,12 @@ func (m *LogMover) newProgress(ctx context.Context, previous MoveProgress, sourc
 }
 
 // hasPosition reports whether partition continues position, or is trimmed past it.
-func (m *LogMover) hasPosition(ctx context.Context, partition metastore.Partition, position queue.Position, isAbandoned bool) (bool, error) {
+func (m *LogMover) hasPosition(ctx context.Context, partition clusterview.Partition, position queue.Position, isAbandoned bool) (bool, error) {
 	if position.Offset == 0 {
 		return true, nil
 	}
 	if isAbandoned {
-		_, err := m.readFromAnyMember(ctx, partition, position.Offset, metastore.Position(position))
+		_, err := m.readFromAnyMember(ctx, partition, position.Offset, clusterview.Position(position))
 		return err == nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -31,7 +32,7 @@ type OutageTracker struct {
 // outage ends at the partition's next answer or commit.
 type outage struct {
 	startTime time.Time
-	committed metastore.Position
+	committed clusterview.Position
 }
 
 // runCheck returns the error of check, or true if the partition of r has been unavailable for minOutageDuration. t can be nil.

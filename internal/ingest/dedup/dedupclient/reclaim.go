@@ -5,7 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 )
 
 type epochsKey struct{}
@@ -26,7 +27,7 @@ func (c *Client) Claim(ctx context.Context, claims []Claim) ([]Location, error) 
 // A winner that was lost before its commit would suppress every retry. So if the winning location is in a loss, all copies compete
 // again under a derived ID, even a copy that has that location now. Only a later loss can void the result, or a
 // skipped range: a restore can undo several losses, and does not know their order.
-func (c *Client) findWinners(ctx context.Context, view *metastore.View, claims []Claim, firstLossIndex int) ([]Location, error) {
+func (c *Client) findWinners(ctx context.Context, view *clusterview.View, claims []Claim, firstLossIndex int) ([]Location, error) {
 	winners, err := c.findOldestClaims(ctx, claims)
 	if err != nil || len(view.Losses) == 0 {
 		return winners, err
@@ -62,11 +63,11 @@ func (c *Client) findWinners(ctx context.Context, view *metastore.View, claims [
 }
 
 // checkEpochs keeps a writer that has read its records before a loss from claiming them after it. Each loss starts a new epoch.
-func checkEpochs(ctx context.Context, view *metastore.View) error {
+func checkEpochs(ctx context.Context, view *clusterview.View) error {
 	epochs, _ := ctx.Value(epochsKey{}).(map[uint32]uint64)
 	for id, epoch := range epochs {
 		if partition, _ := view.GetPartition(id); partition.Epoch != epoch {
-			return fmt.Errorf("%w: partition %d has epoch %d: expected %d", metastore.ErrFenced, id, partition.Epoch, epoch)
+			return fmt.Errorf("%w: partition %d has epoch %d: expected %d", metaapi.ErrFenced, id, partition.Epoch, epoch)
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -33,7 +33,7 @@ type Catalog interface {
 
 // Query is the requests and events of one stream to look for.
 type Query struct {
-	Stream metastore.Stream
+	Stream packmeta.Stream
 	// MaxRevision follows the commits of the copies to find.
 	MaxRevision int64
 	Requests    []segment.RequestQuery

@@ -13,7 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -34,7 +34,7 @@ var errNoCatalog = apierror.New(apierror.Unavailable, CodeSnapshotUnavailable, "
 // Client calls the catalog nodes. It is safe for concurrent use.
 type Client struct {
 	rpc     *rpc.Client
-	getView func() *metastore.View
+	getView func() *clusterview.View
 	// preferred names the catalog that gave the last listing. Staying with it makes a frozen catalog cost one hedge
 	// delay, not one per query.
 	preferred atomic.Value
@@ -45,17 +45,17 @@ type Client struct {
 }
 
 // NewClient returns a client of the catalogs in the view that getView returns, which may be stale.
-func NewClient(rpcClient *rpc.Client, getView func() *metastore.View) *Client {
+func NewClient(rpcClient *rpc.Client, getView func() *clusterview.View) *Client {
 	return &Client{rpc: rpcClient, getView: getView, newestBatches: map[ListRequest]*batch{}}
 }
 
 // rankCatalogs returns the preferred catalog, then the live ones in random order, then the others: without a
 // metastore quorum, the view's liveness is out of date.
-func (c *Client) rankCatalogs() []metastore.Node {
+func (c *Client) rankCatalogs() []clusterview.Node {
 	catalogs := c.getView().ListNodes(Role)
 	rand.Shuffle(len(catalogs), func(i, j int) { catalogs[i], catalogs[j] = catalogs[j], catalogs[i] })
 	preferred := c.preferred.Load()
-	getRank := func(n metastore.Node) int {
+	getRank := func(n clusterview.Node) int {
 		switch {
 		case !n.IsLive || n.IsStopping:
 			return 2
@@ -64,7 +64,7 @@ func (c *Client) rankCatalogs() []metastore.Node {
 		}
 		return 0
 	}
-	slices.SortStableFunc(catalogs, func(a, b metastore.Node) int { return cmp.Compare(getRank(a), getRank(b)) })
+	slices.SortStableFunc(catalogs, func(a, b clusterview.Node) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return catalogs
 }
 
@@ -84,7 +84,7 @@ func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) 
 		return nil, errNoCatalog
 	}
 	attempts := make(chan listAttempt, len(catalogs))
-	runAttempt := func(target metastore.Node) {
+	runAttempt := func(target clusterview.Node) {
 		listings, err := c.requestListings(ctx, target.URL, requests)
 		attempts <- listAttempt{target.Name, listings, err}
 	}
@@ -99,7 +99,7 @@ func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) 
 }
 
 // selectBestAttempt starts attempts on the other catalogs as needed. REQUIRES: the first has ended, or has run for hedgeDelay.
-func (c *Client) selectBestAttempt(catalogs []metastore.Node, attempts <-chan listAttempt, runAttempt func(metastore.Node)) ([]*Listing, error) {
+func (c *Client) selectBestAttempt(catalogs []clusterview.Node, attempts <-chan listAttempt, runAttempt func(clusterview.Node)) ([]*Listing, error) {
 	best, pendingCount := listAttempt{err: errNoCatalog}, 1
 	select {
 	case best = <-attempts:
@@ -190,7 +190,7 @@ func (c *Client) acceptAttempt(attempt listAttempt) ([]*Listing, error) {
 func (c *Client) Compact(ctx context.Context) error {
 	for lastProgress := time.Now(); ; {
 		start := time.Now()
-		err := metastore.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
+		err := clusterview.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
 			_, err := ForceCompaction.Call(ctx, c.rpc, url, &struct{}{})
 			return err
 		})

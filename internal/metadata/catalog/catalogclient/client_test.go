@@ -16,27 +16,28 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-func startCatalog(t *testing.T, name string, source catalog.Source) metastore.Node {
+func startCatalog(t *testing.T, name string, source catalog.Source) clusterview.Node {
 	replica := catalog.NewReplica(source, slog.New(slog.DiscardHandler))
 	var group sync.WaitGroup
 	group.Go(func() { replica.Run(t.Context()) })
 	t.Cleanup(group.Wait)
 	require.Eventually(t, replica.IsLoaded, time.Minute, time.Millisecond)
-	n, view := nodetest.Start(t, catalogclient.Role, name), metastore.NewView(metastore.ViewContents{})
-	catalog.Serve(n, replica, freshness.NewTracker(freshness.Sources{}, nil), func() *metastore.View { return view })
-	return metastore.Node{Name: name, Role: catalogclient.Role, URL: n.URL, IsLive: true}
+	n, view := nodetest.Start(t, catalogclient.Role, name), clusterview.NewView(clusterview.ViewContents{})
+	catalog.Serve(n, replica, freshness.NewTracker(freshness.Sources{}, nil), func() *clusterview.View { return view })
+	return clusterview.Node{Name: name, Role: catalogclient.Role, URL: n.URL, IsLive: true}
 }
 
 // newTestClient returns a client that asks the first catalog first.
-func newTestClient(t testing.TB, catalogs ...metastore.Node) *catalogclient.Client {
-	view := metastore.NewView(metastore.ViewContents{Nodes: catalogs})
-	client := catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *metastore.View { return view })
+func newTestClient(t testing.TB, catalogs ...clusterview.Node) *catalogclient.Client {
+	view := clusterview.NewView(clusterview.ViewContents{Nodes: catalogs})
+	client := catalogclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, func() *clusterview.View { return view })
 	client.SetPreferred(catalogs[0].Name)
 	return client
 }
@@ -46,7 +47,7 @@ func TestClientLeavesFrozenCatalog(t *testing.T) {
 		<-t.Context().Done()
 	}))
 	t.Cleanup(frozen.Close)
-	client := newTestClient(t, metastore.Node{Name: "frozen", Role: catalogclient.Role, URL: frozen.URL, IsLive: true}, startCatalog(t, "healthy", catalogtest.NewFakeSource(5)))
+	client := newTestClient(t, clusterview.Node{Name: "frozen", Role: catalogclient.Role, URL: frozen.URL, IsLive: true}, startCatalog(t, "healthy", catalogtest.NewFakeSource(5)))
 	listing, err := client.ListFiles(t.Context(), catalogtest.NewListRequest(tenant.Logs))
 	require.NoError(t, err)
 	require.Len(t, listing.Files, 1)
@@ -73,7 +74,7 @@ func TestListingWithoutQuorum(t *testing.T) {
 	require.True(t, apierror.HasCode(err, catalogclient.CodeSnapshotTooOld), "%v", err)
 
 	older.Snapshot.Store(8)
-	older.Updates <- &metastore.EntryUpdate{Snapshot: 8}
+	older.Updates <- &packmeta.EntryUpdate{Snapshot: 8}
 	older.IsDown.Store(false)
 	listing, err = client.ListFiles(t.Context(), catalogtest.NewListRequest(tenant.Logs))
 	require.NoError(t, err)

@@ -4,19 +4,19 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 // The procedures behind [Client.ListLookupFiles] and [Client.ListQuarantined].
 var (
 	LookupFilesProcedure = rpc.Procedure[LookupRequest, []File]("catalog/ListLookupFiles")
-	QuarantinedProcedure = rpc.Procedure[[]uint32, []metastore.QuarantinedRecord]("catalog/ListQuarantined")
+	QuarantinedProcedure = rpc.Procedure[[]uint32, []packmeta.QuarantinedRecord]("catalog/ListQuarantined")
 )
 
 // LookupRequest selects the files in which a writer looks for earlier copies of requests and events.
 type LookupRequest struct {
-	Stream metastore.Stream
+	Stream packmeta.Stream
 	// MinTime and MaxTime are inclusive.
 	MinTime, MaxTime int64
 	// MaxRevision excludes the files whose rows were all committed after it.
@@ -29,7 +29,7 @@ func (c *Client) ListLookupFiles(ctx context.Context, request LookupRequest) ([]
 }
 
 // ListQuarantined returns the quarantined records of partitions at a linearizable snapshot, without those whose claim is deferred.
-func (c *Client) ListQuarantined(ctx context.Context, partitions []uint32) ([]metastore.QuarantinedRecord, error) {
+func (c *Client) ListQuarantined(ctx context.Context, partitions []uint32) ([]packmeta.QuarantinedRecord, error) {
 	return callAnyCatalog(ctx, c, QuarantinedProcedure, &partitions)
 }
 

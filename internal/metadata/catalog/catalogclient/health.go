@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -29,10 +29,10 @@ type Health struct {
 }
 
 // ReadHealth calls the elected controller once.
-func ReadHealth(ctx context.Context, client *rpc.Client, getView func() *metastore.View) (health Health, err error) {
+func ReadHealth(ctx context.Context, client *rpc.Client, getView func() *clusterview.View) (health Health, err error) {
 	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
 	defer cancel()
-	err = metastore.CallController(ctx, getView, func(ctx context.Context, url string) error {
+	err = clusterview.CallController(ctx, getView, func(ctx context.Context, url string) error {
 		response, err := GetHealth.Call(ctx, client, url, &struct{}{})
 		if err == nil {
 			health = *response

@@ -3,7 +3,7 @@ package catalogclient
 import (
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -32,10 +32,10 @@ var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction
 
 // Counts describes the size of a catalog's index.
 type Counts struct {
-	Entries [metastore.TierCount]int
+	Entries [packmeta.TierCount]int
 	Files   int
 	// Quarantined omits the records that are withheld because their API key was revoked.
 	Quarantined int
-	// DeferredClaims is the part of Quarantined that has [metastore.ReasonClaimDeferred].
+	// DeferredClaims is the part of Quarantined that has [packmeta.ReasonClaimDeferred].
 	DeferredClaims int
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -18,7 +18,7 @@ var PinProcedure = rpc.Procedure[Pin, struct{}]("catalog/PinCommits")
 // Pin keeps the files that writers committed to Stream after AfterSnapshot listed and stored. It lasts at least 90 seconds,
 // and does not cover commits that are over an hour old.
 type Pin struct {
-	Stream        metastore.Stream
+	Stream        packmeta.Stream
 	AfterSnapshot int64
 }
 
@@ -26,7 +26,7 @@ type Pin struct {
 type sentPins struct {
 	mutex     sync.Mutex // guards the fields below
 	startTime time.Time
-	snapshots map[metastore.Stream]int64
+	snapshots map[packmeta.Stream]int64
 }
 
 // addPin reports whether pin must be sent.
@@ -34,7 +34,7 @@ func (s *sentPins) addPin(pin Pin) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.startTime) > pinRenewalInterval {
-		s.startTime, s.snapshots = time.Now(), map[metastore.Stream]int64{}
+		s.startTime, s.snapshots = time.Now(), map[packmeta.Stream]int64{}
 	}
 	if sent, exists := s.snapshots[pin.Stream]; exists && sent <= pin.AfterSnapshot {
 		return false

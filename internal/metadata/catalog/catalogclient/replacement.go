@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -26,7 +26,7 @@ type Replacement struct {
 
 // ReplacementRequest selects the compactions of a table after a snapshot.
 type ReplacementRequest struct {
-	Stream        metastore.Stream
+	Stream        packmeta.Stream
 	AfterSnapshot int64
 }
 

@@ -3,8 +3,9 @@ package catalogclient
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // ResolveWithheld is the procedure behind [Client.ResolveWithheld]. The controller serves it.
@@ -12,14 +13,14 @@ var ResolveWithheld = rpc.Procedure[WithheldDecision, int]("catalog/ResolveWithh
 
 // WithheldDecision is an operator's decision on the records that are withheld because their API key was revoked.
 type WithheldDecision struct {
-	Key metastore.KeyRef
+	Key tenant.KeyRef
 	// IsReleased makes the records visible. Otherwise they are deleted.
 	IsReleased bool
 }
 
 // ResolveWithheld applies decision to the withheld records of all commits before the call, and returns their number.
 func (c *Client) ResolveWithheld(ctx context.Context, decision WithheldDecision) (recordCount int, err error) {
-	err = metastore.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
+	err = clusterview.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
 		count, err := ResolveWithheld.Call(ctx, c.rpc, url, &decision)
 		if err == nil {
 			recordCount = *count

@@ -6,7 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -19,10 +20,10 @@ func NewListRequest(table tenant.Table) catalogclient.ListRequest {
 }
 
 // NewPack returns a pack of segmentCount segments, alternately logs and spans, from startTime on.
-func NewPack(segmentCount int, startTime int64) *metastore.Pack {
-	pack := &metastore.Pack{Object: metastore.NewObjectName(int64(1)), Locations: []string{"a", "b"}, Size: int64(segmentCount)}
+func NewPack(segmentCount int, startTime int64) *packmeta.Pack {
+	pack := &packmeta.Pack{Object: packmeta.NewObjectName(int64(1)), Locations: []string{"a", "b"}, Size: int64(segmentCount)}
 	for index := range int64(segmentCount) {
-		pack.Segments = append(pack.Segments, metastore.Segment{
+		pack.Segments = append(pack.Segments, packmeta.Segment{
 			Tenant: Tenant, Table: tenant.Table(index % 2), Offset: index, Size: 1, RowCount: 1, MinTime: startTime + index, MaxTime: startTime + index + 10,
 		})
 	}
@@ -36,12 +37,12 @@ type FakeSource struct {
 	IsDown                     atomic.Bool
 	// ReadGate, if not nil, delays each read after it has determined its result.
 	ReadGate chan struct{}
-	Updates  chan *metastore.EntryUpdate
+	Updates  chan *packmeta.EntryUpdate
 }
 
 // NewFakeSource returns a source at snapshot.
 func NewFakeSource(snapshot int64) *FakeSource {
-	source := &FakeSource{Updates: make(chan *metastore.EntryUpdate)}
+	source := &FakeSource{Updates: make(chan *packmeta.EntryUpdate)}
 	source.Snapshot.Store(snapshot)
 	return source
 }
@@ -54,20 +55,20 @@ func (s *FakeSource) ReadSnapshot(context.Context) (int64, error) {
 		<-s.ReadGate
 	}
 	if s.IsDown.Load() {
-		return 0, metastore.ErrUnavailable
+		return 0, metaapi.ErrUnavailable
 	}
 	return snapshot, nil
 }
 
 // ScanEntriesStale equals ScanEntries.
-func (s *FakeSource) ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error) {
+func (s *FakeSource) ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdate, error) {
 	return s.ScanEntries(ctx)
 }
 
 // ScanEntries returns one pack with one segment.
-func (s *FakeSource) ScanEntries(context.Context) (*metastore.EntryUpdate, error) {
+func (s *FakeSource) ScanEntries(context.Context) (*packmeta.EntryUpdate, error) {
 	pack := NewPack(1, 0)
-	return &metastore.EntryUpdate{Snapshot: s.Snapshot.Load(), Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
+	return &packmeta.EntryUpdate{Snapshot: s.Snapshot.Load(), Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
 }
 
 // FindCompleteSnapshot returns CompleteSnapshot.
@@ -86,14 +87,14 @@ func (s *FakeSource) FindHistoryStart(_ context.Context, maxRevision int64) (rev
 }
 
 // WatchEntries ends with ErrCompacted at a nil update.
-func (s *FakeSource) WatchEntries(ctx context.Context, _ int64, apply func(*metastore.EntryUpdate)) error {
+func (s *FakeSource) WatchEntries(ctx context.Context, _ int64, apply func(*packmeta.EntryUpdate)) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case update := <-s.Updates:
 			if update == nil {
-				return metastore.ErrCompacted
+				return metaapi.ErrCompacted
 			}
 			apply(update)
 		}

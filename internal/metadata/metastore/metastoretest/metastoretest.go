@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -21,7 +22,7 @@ func Start(t testing.TB) *metastore.Client {
 // locates it.
 func StartServer(t testing.TB) metastore.Config {
 	t.Helper()
-	url := etcdtest.Start(t, metastore.MaxTransactionOperations, metastore.MaxRequestBytes, metastore.RegisterClockService)
+	url := etcdtest.Start(t, metaapi.MaxTransactionOperations, metaapi.MaxRequestBytes, metastore.RegisterClockService)
 	return metastore.Config{Endpoints: []string{url}}
 }
 

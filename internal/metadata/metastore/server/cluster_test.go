@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/freeport/freeporttest"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -231,7 +232,7 @@ func (c *testCluster) requireAllWrites() {
 		if m.member == nil {
 			continue
 		}
-		var view *metastore.View
+		var view *clusterview.View
 		client := c.connect(m)
 		c.waitUntil("a read succeeds", func() bool {
 			view, _ = client.LoadView(c.t.Context())

@@ -13,7 +13,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 )
 
 const (
@@ -61,8 +63,8 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 		running.grpcServer.Store(server)
 	}
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(metastore.FlowControlWindow),
-		grpc.StaticConnWindowSize(4 * metastore.FlowControlWindow),
+		grpc.StaticStreamWindowSize(etcdclient.FlowControlWindow),
+		grpc.StaticConnWindowSize(4 * etcdclient.FlowControlWindow),
 		grpc.ChainUnaryInterceptor(running.interceptCall),
 		grpc.ChainStreamInterceptor(running.interceptStream),
 	}
@@ -102,7 +104,7 @@ func (m *member) buildEtcdConfig(plan startPlan) (*embed.Config, error) {
 	}
 	config.ElectionMs = uint(m.config.ElectionTimeout.Milliseconds())
 	config.TickMs = config.ElectionMs / heartbeatsPerElection
-	config.MaxTxnOps, config.MaxRequestBytes = metastore.MaxTransactionOperations, metastore.MaxRequestBytes
+	config.MaxTxnOps, config.MaxRequestBytes = metaapi.MaxTransactionOperations, metaapi.MaxRequestBytes
 	config.QuotaBackendBytes = computeHardQuota(m.config.MaxSizeBytes)
 	config.SnapshotCount, config.SnapshotCatchUpEntries = snapshotEntryCount, catchUpEntryCount
 	config.WarningApplyDuration, config.WarningUnaryRequestDuration = time.Second, 5*time.Second

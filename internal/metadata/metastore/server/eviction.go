@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -17,7 +18,7 @@ import (
 // voter raises the majority, and blocks the gate's comparison. An evicted member returns as a learner with a new ID and an empty disk.
 //
 // Invariant: safety does not depend on the member being dead. etcd applies one change at a time, and refuses one that would lose the quorum.
-func (m *member) evictDeadVoters(ctx context.Context, server *etcdserver.EtcdServer, nodes metastore.NodeStore, views metastore.ViewSource) error {
+func (m *member) evictDeadVoters(ctx context.Context, server *etcdserver.EtcdServer, nodes metastore.NodeStore, views clusterview.ViewSource) error {
 	// The times are by member ID and start with the leadership, so that they include neither an earlier membership nor a loss of quorum.
 	downTimes := map[uint64]time.Time{}
 	return repeatUntilError(ctx, m.evictionDelay/20, func() error {

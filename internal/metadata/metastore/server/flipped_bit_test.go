@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -110,7 +110,7 @@ func TestFlippedBitIsNotServed(t *testing.T) {
 			c := startClusterWithoutComparisons(t)
 			revision := c.putTenantAndFlipBit(findOffset)
 			if view, err := c.connect(c.members[0]).LoadView(t.Context()); err != nil {
-				require.ErrorIs(t, err, metastore.ErrUnavailable)
+				require.ErrorIs(t, err, metaapi.ErrUnavailable)
 			} else {
 				stored, exists := view.GetTenant("acme")
 				require.True(t, exists)
@@ -122,9 +122,9 @@ func TestFlippedBitIsNotServed(t *testing.T) {
 		t.Run(name+"/change log", func(t *testing.T) {
 			c := startClusterWithoutComparisons(t)
 			revision := c.putTenantAndFlipBit(findOffset)
-			expected, _, err := c.connect(c.members[1]).ReadChanges(t.Context(), revision-1, revision, 1<<20)
+			expected, _, err := c.connect(c.members[1]).Recovery.ReadChanges(t.Context(), revision-1, revision, 1<<20)
 			require.NoError(t, err)
-			actual, _, err := c.connect(c.members[0]).ReadChanges(t.Context(), revision-1, revision, 1<<20)
+			actual, _, err := c.connect(c.members[0]).Recovery.ReadChanges(t.Context(), revision-1, revision, 1<<20)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 			c.waitUntilRebuilt()
@@ -135,10 +135,10 @@ func TestFlippedBitIsNotServed(t *testing.T) {
 func TestBackupOfACorruptMemberFails(t *testing.T) {
 	c := startClusterWithoutComparisons(t)
 	client := c.connect(c.members[0])
-	require.NoError(t, client.WriteSnapshot(t.Context(), io.Discard))
+	require.NoError(t, client.Recovery.WriteSnapshot(t.Context(), io.Discard))
 	c.putTenantAndFlipBit(recordOffsets["value"])
 	var snapshot bytes.Buffer
-	if err := client.WriteSnapshot(t.Context(), &snapshot); err == nil { // The member may be rebuilt already.
+	if err := client.Recovery.WriteSnapshot(t.Context(), &snapshot); err == nil { // The member may be rebuilt already.
 		require.NotContains(t, snapshot.String(), fmt.Sprint(flippedQuota-1_000_000))
 	}
 	c.waitUntilRebuilt()

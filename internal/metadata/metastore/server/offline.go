@@ -12,7 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 )
 
 // offlineDatabase is a database file that no server has open.
@@ -35,7 +36,7 @@ func openOfflineDatabase(logger *zap.Logger, path string) offlineDatabase {
 }
 
 // update runs one transaction. It consumes a revision if edit writes.
-func (d offlineDatabase) update(edit func(metastore.OfflineStore) error) error {
+func (d offlineDatabase) update(edit func(recovery.OfflineStore) error) error {
 	write := d.store.Write(traceutil.TODO())
 	defer write.End()
 	return edit(offlineTransaction{write})
@@ -54,11 +55,11 @@ func (d offlineDatabase) discardHistory() error {
 // raiseGeneration moves a lower revision into generation, with an empty record, as etcd's restore does. REQUIRES: only close follows.
 func (d offlineDatabase) raiseGeneration(generation int64) {
 	revision := d.store.Rev()
-	if increase := generation - metastore.GetRestoreGeneration(revision); increase > 0 {
+	if increase := generation - clusterview.GetRestoreGeneration(revision); increase > 0 {
 		transaction := d.backend.BatchTx()
 		transaction.LockOutsideApply()
 		defer transaction.Unlock()
-		transaction.UnsafePut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision + increase*metastore.RestoreRevisionBump}, mvcc.NewRevBytes()), []byte{})
+		transaction.UnsafePut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision + increase*clusterview.RestoreRevisionBump}, mvcc.NewRevBytes()), []byte{})
 	}
 }
 
@@ -67,7 +68,7 @@ func (d offlineDatabase) close() error {
 	return errors.Join(d.store.Close(), d.backend.Close())
 }
 
-// offlineTransaction implements metastore.OfflineStore.
+// offlineTransaction implements recovery.OfflineStore.
 type offlineTransaction struct {
 	write mvcc.TxnWrite
 }

@@ -12,7 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 )
 
 // ChangeLog is the bucket's record of the cluster. backup.Replayer implements it.
@@ -20,22 +21,22 @@ type ChangeLog interface {
 	// FindLastGeneration returns the generation of the cluster's last finished restore.
 	FindLastGeneration(ctx context.Context, storageID string) (int64, error)
 	// VisitOverlap calls visit for the logged changes at revisions that base has, but has not recorded as logged.
-	VisitOverlap(ctx context.Context, base metastore.DatabaseState, visit func(metastore.Change) error) error
+	VisitOverlap(ctx context.Context, base recovery.DatabaseState, visit func(recovery.Change) error) error
 	// ReplayChanges calls apply for each logged revision after base, in order. It reports whether it reached the end of the log.
-	ReplayChanges(ctx context.Context, base metastore.DatabaseState, apply func(revision int64, changes []metastore.Change) error) (isWhole bool, err error)
+	ReplayChanges(ctx context.Context, base recovery.DatabaseState, apply func(revision int64, changes []recovery.Change) error) (isWhole bool, err error)
 }
 
 // ReplayResult describes a file after [ReplayLog].
 type ReplayResult struct {
 	// Base is the file's state before, and Revision the last revision that was applied.
-	Base     metastore.DatabaseState
+	Base     recovery.DatabaseState
 	Revision int64
 }
 
 // ReplayLog applies the change log to the snapshot or member's database at path, and leaves a snapshot there. Every change
 // gets its original revision, because incarnations and the ages of files are revisions. The snapshot's revision is then raised to the
 // cluster's last generation, so that a restore begins the next one. After an error, discard the file.
-func ReplayLog(ctx context.Context, path string, location metastore.LogLocation, log ChangeLog) (result ReplayResult, err error) {
+func ReplayLog(ctx context.Context, path string, location clusterview.LogLocation, log ChangeLog) (result ReplayResult, err error) {
 	if err := removeSnapshotHash(path); err != nil {
 		return result, err
 	}
@@ -50,14 +51,14 @@ func ReplayLog(ctx context.Context, path string, location metastore.LogLocation,
 	return result, appendSnapshotHash(path)
 }
 
-func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLocation, log ChangeLog) (result ReplayResult, err error) {
+func (d offlineDatabase) replayLog(ctx context.Context, location clusterview.LogLocation, log ChangeLog) (result ReplayResult, err error) {
 	baseRevision, isWhole := d.store.Rev(), false
-	err = d.update(func(store metastore.OfflineStore) (err error) {
-		result.Base, err = metastore.ReadDatabaseState(store, baseRevision)
+	err = d.update(func(store recovery.OfflineStore) (err error) {
+		result.Base, err = recovery.ReadDatabaseState(store, baseRevision)
 		return err
 	})
 	if err == nil && result.Base.HasLog() {
-		if err = log.VisitOverlap(ctx, result.Base, func(change metastore.Change) error { return d.checkChange(ctx, change) }); err == nil {
+		if err = log.VisitOverlap(ctx, result.Base, func(change recovery.Change) error { return d.checkChange(ctx, change) }); err == nil {
 			isWhole, err = log.ReplayChanges(ctx, result.Base, d.applyRevision)
 		}
 	}
@@ -66,8 +67,8 @@ func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLo
 	}
 	result.Revision = d.store.Rev()
 	var storageID string // The log may have created it.
-	if err := d.update(func(store metastore.OfflineStore) (err error) {
-		storageID, err = metastore.ReadOfflineStorageID(store)
+	if err := d.update(func(store recovery.OfflineStore) (err error) {
+		storageID, err = recovery.ReadOfflineStorageID(store)
 		return err
 	}); err != nil {
 		return result, err
@@ -76,8 +77,8 @@ func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLo
 	if err != nil {
 		return result, err
 	}
-	err = d.update(func(store metastore.OfflineStore) error {
-		_, err := metastore.MarkRestoreSource(store, result.Revision, isWhole, location)
+	err = d.update(func(store recovery.OfflineStore) error {
+		_, err := recovery.MarkRestoreSource(store, result.Revision, isWhole, location)
 		return err
 	})
 	if err == nil {
@@ -87,9 +88,9 @@ func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLo
 	return result, err
 }
 
-func (d offlineDatabase) applyRevision(revision int64, changes []metastore.Change) error {
-	_ = d.update(func(store metastore.OfflineStore) error {
-		metastore.ApplyChanges(store, changes)
+func (d offlineDatabase) applyRevision(revision int64, changes []recovery.Change) error {
+	_ = d.update(func(store recovery.OfflineStore) error {
+		recovery.ApplyChanges(store, changes)
 		return nil
 	})
 	if actual := d.store.Rev(); actual != revision {
@@ -100,7 +101,7 @@ func (d offlineDatabase) applyRevision(revision int64, changes []metastore.Chang
 
 // checkChange returns ErrDivergedDatabase if the database's history lacks change. If that part of the history is compacted, a later write
 // of the key hides the difference.
-func (d offlineDatabase) checkChange(ctx context.Context, change metastore.Change) error {
+func (d offlineDatabase) checkChange(ctx context.Context, change recovery.Change) error {
 	readRevision := max(change.Revision, d.store.FirstRev())
 	result, err := d.store.Range(ctx, []byte(change.Key), nil, mvcc.RangeOptions{Rev: readRevision})
 	if err != nil {
@@ -109,10 +110,10 @@ func (d offlineDatabase) checkChange(ctx context.Context, change metastore.Chang
 	isConsistent := change.IsDeleted || readRevision > change.Revision
 	if len(result.KVs) > 0 {
 		stored := result.KVs[0]
-		isConsistent = stored.ModRevision > change.Revision || change == metastore.Change{Revision: stored.ModRevision, Key: change.Key, Value: string(stored.Value)}
+		isConsistent = stored.ModRevision > change.Revision || change == recovery.Change{Revision: stored.ModRevision, Key: change.Key, Value: string(stored.Value)}
 	}
 	if !isConsistent {
-		return fmt.Errorf("%w: it lacks the change of %s at revision %d; use an earlier backup", metastore.ErrDivergedDatabase, change.Key, change.Revision)
+		return fmt.Errorf("%w: it lacks the change of %s at revision %d; use an earlier backup", recovery.ErrDivergedDatabase, change.Key, change.Revision)
 	}
 	return nil
 }

@@ -12,7 +12,8 @@ import (
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 )
 
 // computeOrigin returns what this member would create a cluster from. Members compare it, and it seeds the cluster ID.
@@ -47,7 +48,7 @@ func (m *member) restore(plan startPlan) error {
 		InitialCluster:      plan.formatInitialCluster(),
 		InitialClusterToken: m.origin,
 		SkipHashCheck:       filepath.Base(m.config.Restore) == "db", // A surviving member's database has no hash.
-		RevisionBump:        metastore.RestoreRevisionBump,
+		RevisionBump:        clusterview.RestoreRevisionBump,
 		MarkCompacted:       true,
 	})
 	if err != nil {
@@ -66,9 +67,9 @@ func (m *member) restore(plan startPlan) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// editRestoredDatabase ends all leases and alarms, and applies metastore.PrepareRestoredKeys, before any client can read it.
+// editRestoredDatabase ends all leases and alarms, and applies recovery.PrepareRestoredKeys, before any client can read it.
 func (m *member) editRestoredDatabase(path string) error {
 	database := openOfflineDatabase(m.disk.logger, path)
-	revision := database.store.Rev() - metastore.RestoreRevisionBump
-	return errors.Join(database.update(func(store metastore.OfflineStore) error { return metastore.PrepareRestoredKeys(store, revision) }), database.close())
+	revision := database.store.Rev() - clusterview.RestoreRevisionBump
+	return errors.Join(database.update(func(store recovery.OfflineStore) error { return recovery.PrepareRestoredKeys(store, revision) }), database.close())
 }

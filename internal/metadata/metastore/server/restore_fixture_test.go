@@ -13,7 +13,10 @@ import (
 
 	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/controller/partitions"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -63,7 +66,7 @@ func (f restoreFixture) startController(backupInterval time.Duration) testContro
 func (f restoreFixture) syncLog(controller testController) (err error) {
 	f.waitUntil("the change log runs", func() bool {
 		err = controller.Sync(f.t.Context())
-		return !errors.Is(err, metastore.ErrNotController)
+		return !errors.Is(err, metaapi.ErrNotController)
 	})
 	return err
 }
@@ -78,7 +81,7 @@ func (f restoreFixture) logChanges() {
 }
 
 func (f restoreFixture) createBackup() string {
-	name, err := backup.Create(f.t.Context(), f.client.RecoveryStore, f.store, f.t.TempDir())
+	name, err := backup.Create(f.t.Context(), f.client.Recovery, f.store, f.t.TempDir())
 	require.NoError(f.t, err)
 	return name
 }
@@ -92,7 +95,7 @@ func (f restoreFixture) downloadWithoutLog(name string) string {
 
 func (f restoreFixture) tryDownload(name string, stopsAtGap bool) (string, error) {
 	path := f.downloadWithoutLog(name)
-	_, err := ReplayLog(f.t.Context(), path, metastore.LogLocation{}, backup.Replayer{Store: f.store, StopsAtGap: stopsAtGap})
+	_, err := ReplayLog(f.t.Context(), path, clusterview.LogLocation{}, backup.Replayer{Store: f.store, StopsAtGap: stopsAtGap})
 	return path, err
 }
 
@@ -121,7 +124,7 @@ func (f restoreFixture) requireLosslessFinish() {
 	require.True(f.t, report.IsLossless)
 }
 
-func (f restoreFixture) loadView() *metastore.View {
+func (f restoreFixture) loadView() *clusterview.View {
 	view, err := f.client.LoadView(f.t.Context())
 	require.NoError(f.t, err)
 	return view
@@ -132,14 +135,14 @@ func (f restoreFixture) replacePacks(controller testController, retained string)
 	ctx := f.t.Context()
 	lease, err := f.client.NewUploadLeases(ctx).Acquire(ctx)
 	require.NoError(f.t, err)
-	pack := &metastore.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []metastore.Segment{{Size: 1}}}
+	pack := &packmeta.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []packmeta.Segment{{Size: 1}}}
 	pack.Locations, err = f.store.Put(ctx, pack.Object, []byte{0})
 	require.NoError(f.t, err)
 	entries, err := f.client.ScanEntries(ctx)
 	require.NoError(f.t, err)
-	swap := &metastore.Swap{BaseRevision: entries.SwapRevision, Add: []*metastore.Pack{pack}}
+	swap := &packmeta.Swap{BaseRevision: entries.SwapRevision, Add: []*packmeta.Pack{pack}}
 	for _, entry := range entries.Changes {
-		swap.Delete = append(swap.Delete, metastore.ReplacedObject{Object: entry.Object})
+		swap.Delete = append(swap.Delete, packmeta.ReplacedObject{Object: entry.Object})
 	}
 	_, err = controller.leadership.SwapEntries(ctx, swap)
 	require.NoError(f.t, errors.Join(err, f.syncLog(controller)))

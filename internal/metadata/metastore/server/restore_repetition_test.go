@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -14,14 +16,14 @@ func TestRepeatedFinishKeepsTheEntriesOfPacksThatMayReturn(t *testing.T) {
 	ctx, controller := t.Context(), f.startController(time.Hour)
 	pack := f.replacePacks(controller, "")
 	controller.stop()
-	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 	require.NoError(t, err)
-	_, err = f.store.Put(ctx, metastore.OwnerPrefix+string(storageID.Value), storageID.Value)
+	_, err = f.store.Put(ctx, metaapi.OwnerPrefix+string(storageID.Value), storageID.Value)
 	require.NoError(t, err)
 	f.restoreFile(f.downloadBackup(f.createBackup()))
 	require.NoError(t, f.store.Delete(ctx, pack))
 
-	require.NoError(t, f.client.AcceptRestoreLoss(ctx, false, nil, nil)) // The first attempt ends after this step.
+	require.NoError(t, f.client.Recovery.AcceptRestoreLoss(ctx, false, nil, nil)) // The first attempt ends after this step.
 	_, err = f.finishRestore(true)
 	require.NoError(t, err)
 	require.Equal(t, []string{pack}, f.listEntryObjects())
@@ -31,7 +33,7 @@ func TestBackupWithoutStorageIDGetsANewGenerationForEachRestore(t *testing.T) {
 	f := newRestoreFixture(t)
 	ctx, controller := t.Context(), f.startController(time.Hour)
 	require.NoError(t, f.syncLog(controller))
-	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 	require.NoError(t, err)
 	require.NoError(t, controller.leadership.DeleteRecord(ctx, storageID))
 	name := f.createBackup()
@@ -43,6 +45,6 @@ func TestBackupWithoutStorageIDGetsANewGenerationForEachRestore(t *testing.T) {
 	for generation := range int64(2) {
 		f.restoreFile(f.downloadBackup(name))
 		f.requireLosslessFinish()
-		require.Equal(t, generation+1, metastore.GetRestoreGeneration(f.loadView().Revision))
+		require.Equal(t, generation+1, clusterview.GetRestoreGeneration(f.loadView().Revision))
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/backup"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 )
 
 func TestRestoreFromBeforeAStoppedLogNamesNoDeletedPack(t *testing.T) {
@@ -16,9 +16,9 @@ func TestRestoreFromBeforeAStoppedLogNamesNoDeletedPack(t *testing.T) {
 			f := newRestoreFixture(t)
 			ctx, controller := t.Context(), f.startController(time.Hour)
 			retained := f.replacePacks(controller, "")
-			storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+			storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 			require.NoError(t, err)
-			_, err = f.store.Put(ctx, metastore.OwnerPrefix+string(storageID.Value), storageID.Value)
+			_, err = f.store.Put(ctx, metaapi.OwnerPrefix+string(storageID.Value), storageID.Value)
 			require.NoError(t, err)
 			manual := f.createBackup()
 			f.replacePacks(controller, retained)

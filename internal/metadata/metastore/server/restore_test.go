@@ -13,7 +13,11 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -29,7 +33,7 @@ func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
 		f.restoreFile(path)
 		f.requireLosslessFinish()
 		view := f.loadView()
-		require.True(t, metastore.IsRestoredBetween(previous.Revision, view.Revision))
+		require.True(t, clusterview.IsRestoredBetween(previous.Revision, view.Revision))
 		require.Greater(t, view.NextPartitionID, previous.NextPartitionID+1000)
 		previous = view
 	}
@@ -41,14 +45,14 @@ func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
 	f.restoreFile(path)
 	_, err = f.finishRestore(true)
 	require.ErrorIs(t, err, backup.ErrGenerationInUse)
-	_, err = ReplayLog(t.Context(), path, metastore.LogLocation{}, backup.Replayer{Store: f.store})
+	_, err = ReplayLog(t.Context(), path, clusterview.LogLocation{}, backup.Replayer{Store: f.store})
 	require.NoError(t, err)
 	finishNextGeneration()
 
 	path = f.downloadBackup(name)
 	backupPath := f.downloadWithoutLog(name) // The controller may delete the backup once it has taken a new one.
 	f.logChanges()
-	_, err = ReplayLog(t.Context(), backupPath, metastore.LogLocation{}, backup.Replayer{Store: f.store})
+	_, err = ReplayLog(t.Context(), backupPath, clusterview.LogLocation{}, backup.Replayer{Store: f.store})
 	require.ErrorIs(t, err, backup.ErrLogGap)
 	f.restoreFile(path)
 	_, err = f.finishRestore(false)
@@ -82,7 +86,7 @@ func TestWatcherDoesNotResumeInAnotherAttemptOfARestore(t *testing.T) {
 
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 			defer cancel()
-			view, err := watcher.WaitUntil(ctx, func(view *metastore.View) bool { return view.GetTenantCount() > 0 })
+			view, err := watcher.WaitUntil(ctx, func(view *clusterview.View) bool { return view.GetTenantCount() > 0 })
 			require.NoError(t, err)
 			require.NoError(t, view.CheckNotHalted())
 			require.Equal(t, writeCount, view.GetTenantCount())
@@ -107,7 +111,7 @@ func TestRestoreFencesAControllerThatStillRuns(t *testing.T) {
 			_, err := restored.finishRestore(true)
 			require.NoError(t, err)
 
-			require.ErrorIs(t, old.syncLog(controller), metastore.ErrRolledBack)
+			require.ErrorIs(t, old.syncLog(controller), metaapi.ErrRolledBack)
 			old.waitUntil("the old store is halted", func() bool { return old.loadView().CheckNotHalted() != nil })
 			restored.logChanges()
 		})
@@ -130,7 +134,7 @@ func TestRollbackToBeforeTheLogStartedIsDetected(t *testing.T) {
 			rollBack := f.saveDisk(0)
 			f.logChanges()
 			f.restartWithoutWatchers(rollBack)
-			require.ErrorIs(t, f.syncLog(f.startController(time.Hour)), metastore.ErrRolledBack)
+			require.ErrorIs(t, f.syncLog(f.startController(time.Hour)), metaapi.ErrRolledBack)
 		})
 	}
 }
@@ -157,11 +161,11 @@ func TestLogIsNotAppliedToARolledBackDatabase(t *testing.T) {
 		require.NoError(t, f.client.SetFull(t.Context(), index%2 == 0))
 	}
 	_, err := f.tryDownload(f.createBackup(), false)
-	require.ErrorIs(t, err, metastore.ErrDivergedDatabase)
+	require.ErrorIs(t, err, recovery.ErrDivergedDatabase)
 
 	detector := backup.RollbackDetector{Metastore: f.client, Store: f.store, Logger: slog.New(slog.DiscardHandler)}
-	require.ErrorIs(t, detector.CheckStore(t.Context()), metastore.ErrRolledBack)
-	require.ErrorIs(t, f.client.SetGarbageCollectionSuspended(t.Context(), false), metastore.ErrRolledBack)
+	require.ErrorIs(t, detector.CheckStore(t.Context()), metaapi.ErrRolledBack)
+	require.ErrorIs(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), false), metaapi.ErrRolledBack)
 	f.restoreFile(f.downloadBackup(earlier))
 	f.requireLosslessFinish()
 	require.Equal(t, f.tenantCount, f.loadView().GetTenantCount())
@@ -172,7 +176,7 @@ func TestSavedViewHaltsARolledBackStoreBeforeItIsServed(t *testing.T) {
 	f.logChanges()
 	rollBack := f.saveDisk(0)
 	n := nodetest.Start(t, "gateway", "gateway-0")
-	startWatcher := func() (*metastore.Client, *metastore.View) {
+	startWatcher := func() (*metastore.Client, *clusterview.View) {
 		client := f.connect(f.members...)
 		require.NoError(t, client.BindToCluster(n))
 		view, err := client.WatchView(filepath.Join(n.DataDirectory, "view")).Refresh(t.Context())
@@ -182,7 +186,7 @@ func TestSavedViewHaltsARolledBackStoreBeforeItIsServed(t *testing.T) {
 	f.write(30)
 	client, _ := startWatcher()
 	f.waitUntil("the storage ID is saved", func() bool {
-		_, err := os.Stat(filepath.Join(n.DataDirectory, metastore.StorageIDRecordName))
+		_, err := os.Stat(filepath.Join(n.DataDirectory, metaapi.StorageIDRecordName))
 		return err == nil
 	})
 	client.Close()
@@ -210,9 +214,9 @@ func TestRestoreNamesNoDeletedPack(t *testing.T) {
 	f.replacePacks(controller, backedUp)
 	controller.stop()
 	require.NoError(t, f.store.Delete(ctx, newestLogObject))
-	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 	require.NoError(t, err)
-	_, err = f.store.Put(ctx, metastore.OwnerPrefix+string(storageID.Value), storageID.Value)
+	_, err = f.store.Put(ctx, metaapi.OwnerPrefix+string(storageID.Value), storageID.Value)
 	require.NoError(t, err)
 
 	path, err := f.tryDownload(name, true)
@@ -230,7 +234,7 @@ func TestRestoreNamesNoDeletedPack(t *testing.T) {
 	records, err := f.client.ListGarbage(ctx)
 	require.NoError(t, err)
 	require.Positive(t, entries.Changes[0].Revision)
-	require.Equal(t, []metastore.ReplacedObject{{Object: entries.Changes[0].Object, AddedRevision: entries.Changes[0].Revision}}, records[len(records)-1].Objects,
+	require.Equal(t, []packmeta.ReplacedObject{{Object: entries.Changes[0].Object, AddedRevision: entries.Changes[0].Revision}}, records[len(records)-1].Objects,
 		"without its revision, the pack would count as named by every earlier backup")
 	require.Empty(t, f.listEntryObjects())
 	require.True(t, f.loadView().HasLostCommits)
@@ -239,7 +243,7 @@ func TestRestoreNamesNoDeletedPack(t *testing.T) {
 func TestLosslessRestoreKeepsTheSuspensionOfAnEarlierOne(t *testing.T) {
 	f := newRestoreFixture(t)
 	f.restoreFile(f.downloadBackup(f.createBackup()))
-	require.ErrorIs(t, f.client.SetGarbageCollectionSuspended(t.Context(), false), metastore.ErrRestoreUnfinished)
+	require.ErrorIs(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), false), metaapi.ErrRestoreUnfinished)
 	report, err := f.finishRestore(false)
 	require.NoError(t, err)
 	require.False(t, report.IsLossless, "the file has no change log")
@@ -255,7 +259,7 @@ func TestLosslessRestoreKeepsASuspensionRequestedDuringIt(t *testing.T) {
 	name := f.createBackup()
 	f.logChanges()
 	f.restoreFile(f.downloadBackup(name))
-	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.NoError(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), true))
 	f.requireLosslessFinish()
 	require.True(t, f.loadView().IsGarbageCollectionSuspended)
 	require.False(t, f.loadView().IsExpirySuspended)
@@ -263,15 +267,15 @@ func TestLosslessRestoreKeepsASuspensionRequestedDuringIt(t *testing.T) {
 
 func TestOnlyARestoreWithoutTheWholeLogSuspendsExpiry(t *testing.T) {
 	f := newRestoreFixture(t)
-	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.NoError(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), true))
 	f.restoreFile(f.downloadBackup(f.createBackup()))
 	_, err := f.finishRestore(false)
 	require.NoError(t, err)
-	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.NoError(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), true))
 	require.True(t, f.loadView().IsExpirySuspended)
-	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), false))
+	require.NoError(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), false))
 	require.False(t, f.loadView().IsExpirySuspended)
-	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.NoError(t, f.client.Recovery.SetGarbageCollectionSuspended(t.Context(), true))
 	require.False(t, f.loadView().IsExpirySuspended)
 }
 

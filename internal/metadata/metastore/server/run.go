@@ -11,13 +11,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 // Role is the role under which members register.
-const Role = metastore.MemberRole
+const Role = clusterview.MemberRole
 
 var (
 	reportProcedure  = rpc.Procedure[struct{}, report]("metastore/Report")
@@ -50,7 +51,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 		clientTLS: n.Credentials.ClientTLSConfig(),
 		logger:    n.Logger,
 
-		evictionDelay: metastore.ReplacementDelay,
+		evictionDelay: clusterview.ReplacementDelay,
 	}
 	var clientError, peerError, originError, tlsError error
 	m.clientURL, clientError = buildAdvertisedURL(config.ClientAdvertise, config.ClientListen, n.Host)

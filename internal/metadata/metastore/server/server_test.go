@@ -15,7 +15,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -36,7 +39,7 @@ func TestClientPortNeedsTheClusterCertificate(t *testing.T) {
 		_, err = client.ReadRevision(ctx)
 		cancel()
 		client.Close()
-		require.ErrorIs(t, err, metastore.ErrUnavailable)
+		require.ErrorIs(t, err, metaapi.ErrUnavailable)
 	}
 	c.waitUntil("a client with the certificate reads", func() bool {
 		_, err := c.client.ReadRevision(t.Context())
@@ -59,7 +62,7 @@ func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {
 		if _, err := leadership.SwapRecord(ctx, record); err == nil {
 			records = append(records, record)
 		}
-		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: "main", Definition: []byte("1")}), metastore.ErrFull)
+		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: "main", Definition: []byte("1")}), metaapi.ErrFull)
 	})
 
 	// What frees space still works.
@@ -86,17 +89,17 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	watcher := c.client.WatchView("")
 	leadership, err := c.client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	partitions, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared})
+	partitions, err := leadership.CreatePartitions(ctx, clusterview.Partition{Kind: clusterview.PartitionShared})
 	require.NoError(t, err)
 	lease, err := c.client.NewUploadLeases(ctx).Acquire(ctx)
 	require.NoError(t, err)
 
 	store, _ := objstoretest.NewStore(1)
-	name, err := backup.Create(ctx, c.client.RecoveryStore, store, t.TempDir())
+	name, err := backup.Create(ctx, c.client.Recovery, store, t.TempDir())
 	require.NoError(t, err)
 	lostTenant, err := c.client.PutTenant(ctx, "after-backup", tenant.Limits{})
 	require.NoError(t, err)
-	lostPartitions, err := leadership.CreatePartitions(ctx, metastore.Partition{})
+	lostPartitions, err := leadership.CreatePartitions(ctx, clusterview.Partition{})
 	require.NoError(t, err)
 
 	file, err := os.Create(filepath.Join(t.TempDir(), "backup"))
@@ -111,11 +114,11 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 
 	waitContext, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	view, err := watcher.WaitUntil(waitContext, func(view *metastore.View) bool { return view.IsGarbageCollectionSuspended })
+	view, err := watcher.WaitUntil(waitContext, func(view *clusterview.View) bool { return view.IsGarbageCollectionSuspended })
 	require.NoError(t, err)
-	require.Greater(t, view.Revision, int64(metastore.RestoreRevisionBump))
+	require.Greater(t, view.Revision, int64(clusterview.RestoreRevisionBump))
 	require.False(t, view.IsTenantDeleted(lostTenant.Ref()), "the queue may have its events")
-	require.NoError(t, c.client.FinishRestore(ctx, false, nil))
+	require.NoError(t, c.client.Recovery.FinishRestore(ctx, false, nil))
 	view, err = watcher.Refresh(ctx)
 	require.NoError(t, err)
 	require.True(t, view.IsTenantRecoverable(lostTenant.Ref()), "a gateway that was cut off may still accept its events")
@@ -123,16 +126,16 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	require.Greater(t, view.NextPartitionID, lostPartitions[0].ID)
 	snapshot, err := c.client.ReadSnapshot(ctx)
 	require.NoError(t, err)
-	require.Greater(t, snapshot, int64(metastore.RestoreRevisionBump))
+	require.Greater(t, snapshot, int64(clusterview.RestoreRevisionBump))
 
-	_, err = leadership.CreatePartitions(ctx, metastore.Partition{})
-	require.ErrorIs(t, err, metastore.ErrFenced)
+	_, err = leadership.CreatePartitions(ctx, clusterview.Partition{})
+	require.ErrorIs(t, err, metaapi.ErrFenced)
 	_, err = c.client.CommitPack(ctx, metastore.Commit{
 		Lease:    lease,
-		Pack:     &metastore.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []metastore.Segment{{Size: 1}}},
-		Advances: []metastore.Advance{{Partition: partitions[0].ID, Epoch: 1, Next: metastore.Position{Offset: 1}}},
+		Pack:     &packmeta.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []packmeta.Segment{{Size: 1}}},
+		Advances: []metastore.Advance{{Partition: partitions[0].ID, Epoch: 1, Next: clusterview.Position{Offset: 1}}},
 	})
-	require.ErrorIs(t, err, metastore.ErrLeaseExpired)
+	require.ErrorIs(t, err, metaapi.ErrLeaseExpired)
 
 	// A restored log starts at a snapshot, so an emptied member receives the database, not the log.
 	c.stop(2)
@@ -160,7 +163,7 @@ func TestRunningWatcherHaltsARolledBackStore(t *testing.T) {
 		rollBack()
 	}
 	c.start(0, 1, 2)
-	view, err = watcher.WaitUntil(ctx, func(view *metastore.View) bool { return view.CheckNotHalted() != nil })
+	view, err = watcher.WaitUntil(ctx, func(view *clusterview.View) bool { return view.CheckNotHalted() != nil })
 	require.NoError(t, err)
 	require.ErrorContains(t, view.CheckNotHalted(), "a node has seen revision")
 	require.True(t, view.IsGarbageCollectionSuspended)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/release"
 )
@@ -108,7 +109,7 @@ func (s *spaceManager) maintainTenantSpace(ctx context.Context) (err error) {
 		MaxStoredBytes: s.softLimit / tenantValuesDivisor, MaxHistoryBytes: s.softLimit / tenantHistoryDivisor, TenantCount: view.GetTenantCount(),
 	}
 	s.samples[len(s.samples)-1].tenantBytes, err = s.client.MaintainTenantSpace(ctx, limits, s.server.KV().FirstRev())
-	if err == nil && view.DeletionsRevision != s.releasedRevision && view.Restore == (metastore.Restore{}) {
+	if err == nil && view.DeletionsRevision != s.releasedRevision && view.Restore == (clusterview.Restore{}) {
 		if err = s.client.ReleaseDeletedTenantSpace(ctx, view); err == nil {
 			s.releasedRevision = view.DeletionsRevision
 		}

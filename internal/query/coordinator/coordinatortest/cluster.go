@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -38,12 +38,12 @@ func Freeze(ctx context.Context) error { return objstoretest.Freeze(ctx, "", "")
 // NewCluster returns workerCount workers that read storage.
 func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluster {
 	c := &Cluster{workers: map[string]*worker.Worker{}, coordinators: map[string]*coordinator.Coordinator{}, faults: map[string]Fault{}}
-	nodes := make([]metastore.Node, workerCount)
+	nodes := make([]clusterview.Node, workerCount)
 	for i := range nodes {
-		nodes[i] = metastore.Node{Name: fmt.Sprintf("worker-%d", i), Role: routing.Role, IsLive: true, MaxClusterVersion: release.MaxClusterVersion}
+		nodes[i] = clusterview.Node{Name: fmt.Sprintf("worker-%d", i), Role: routing.Role, IsLive: true, MaxClusterVersion: release.MaxClusterVersion}
 	}
-	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
-	getView := func() *metastore.View { return view }
+	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: nodes})
+	getView := func() *clusterview.View { return view }
 	for _, node := range nodes {
 		registry := prometheus.NewRegistry()
 		c.workers[node.Name] = worker.New(config, storage.Store, slog.New(slog.DiscardHandler), registry)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -39,8 +39,8 @@ type Storage struct {
 	mutex    sync.Mutex // guards the fields below
 	snapshot int64
 	// liveFiles is the current snapshot; committedFiles also has the files that compaction replaced, and not its outputs.
-	liveFiles, committedFiles map[metastore.Stream][]catalogclient.File
-	replacements              map[metastore.Stream][]catalogclient.Replacement
+	liveFiles, committedFiles map[packmeta.Stream][]catalogclient.File
+	replacements              map[packmeta.Stream][]catalogclient.Replacement
 }
 
 // NewStorage returns an empty storage at snapshot 1.
@@ -48,13 +48,13 @@ func NewStorage() *Storage {
 	store, backends := objstoretest.NewStore(2)
 	return &Storage{
 		Store: store, Backends: backends, snapshot: 1,
-		liveFiles: map[metastore.Stream][]catalogclient.File{}, committedFiles: map[metastore.Stream][]catalogclient.File{},
-		replacements: map[metastore.Stream][]catalogclient.Replacement{},
+		liveFiles: map[packmeta.Stream][]catalogclient.File{}, committedFiles: map[packmeta.Stream][]catalogclient.File{},
+		replacements: map[packmeta.Stream][]catalogclient.Replacement{},
 	}
 }
 
 // Commit adds one file with events, as a writer would.
-func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.Event) catalogclient.File {
+func (s *Storage) Commit(t testing.TB, stream packmeta.Stream, events []batch.Event) catalogclient.File {
 	t.Helper()
 	data, info, err := new(segment.Writer).AppendSegment(nil, batch.FromEvents(events))
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.E
 }
 
 // Compact replaces the stream's files with their merge, and returns them. It does not delete their objects.
-func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalogclient.File {
+func (s *Storage) Compact(t testing.TB, stream packmeta.Stream) []catalogclient.File {
 	t.Helper()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -90,7 +90,7 @@ func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalogclient
 }
 
 // GetFiles returns the stream's current files.
-func (s *Storage) GetFiles(stream metastore.Stream) []catalogclient.File {
+func (s *Storage) GetFiles(stream packmeta.Stream) []catalogclient.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clone(s.liveFiles[stream])
@@ -134,7 +134,7 @@ func DescribeFile(object objstore.Object, offset int64, info segment.Info) catal
 }
 
 // AddFile adds a file that the caller has uploaded.
-func (s *Storage) AddFile(stream metastore.Stream, file catalogclient.File) {
+func (s *Storage) AddFile(stream packmeta.Stream, file catalogclient.File) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshot++
@@ -152,7 +152,7 @@ func (s *Storage) SetHook(hook objstoretest.Hook) {
 // ListFiles implements coordinator.Catalog.
 func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error) {
 	s.mutex.Lock()
-	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
+	stream := packmeta.Stream{Tenant: request.Tenant, Table: request.Table}
 	files := s.liveFiles[stream]
 	if request.AfterSnapshot != 0 {
 		files = s.committedFiles[stream]
@@ -171,7 +171,7 @@ func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListReque
 }
 
 // ExpireOldestFile removes the stream's first file, as retention would.
-func (s *Storage) ExpireOldestFile(stream metastore.Stream) {
+func (s *Storage) ExpireOldestFile(stream packmeta.Stream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshot++

@@ -1,0 +1,115 @@
+package recovery
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+)
+
+// TrimTimeout bounds each operation on the queue that cannot be undone, together with the sync of the change log that allows it. A restore
+// without the whole log waits that long for those of the lost store.
+const TrimTimeout = 10 * time.Second
+
+var errRestoreFinished = fmt.Errorf("%w: the restore is already finished", metaapi.ErrConflict)
+
+// AssignRestoreLogID gives the unfinished restore the random ID of its change log, unless it has one, and returns that ID.
+func (c Store) AssignRestoreLogID(ctx context.Context) (logID string, err error) {
+	_, err = c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.ChangeLogKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[schema.RestoreKey] == nil {
+			return nil, errRestoreFinished
+		}
+		restore, restoreErr := schema.DecodeValue[clusterview.Restore](current[schema.RestoreKey])
+		state, stateErr := schema.DecodeValue[LogState](current[schema.ChangeLogKey])
+		if logID = state.ID; logID == "" || logID == restore.LogID {
+			logID = rand.Text()
+		}
+		return current.PlanPut(schema.ChangeLogKey, schema.EncodeValue(LogState{ID: logID})), errors.Join(restoreErr, stateErr)
+	})
+	return logID, err
+}
+
+// DeleteRestoredEntries deletes the entries of objects that no longer exist, while the restore is unfinished.
+func (c Store) DeleteRestoredEntries(ctx context.Context, objects []packmeta.ReplacedObject) error {
+	for chunk := range slices.Chunk(objects, metaapi.MaxTransactionOperations/2) {
+		if _, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.EntrySwapKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+			if current[schema.RestoreKey] == nil {
+				return nil, errRestoreFinished
+			}
+			return schema.BuildSwapOps(&packmeta.Swap{BaseRevision: current[schema.EntrySwapKey].GetModRevision(), Delete: chunk})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AcceptRestoreLoss records that the unfinished restore is not lossless.
+// It adds the adopted partitions, which the queue has, as draining.
+func (c Store) AcceptRestoreLoss(ctx context.Context, hasLostCommits bool, losses []clusterview.Loss, adopted []clusterview.Partition) error {
+	_, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.LossesKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[schema.RestoreKey] == nil {
+			return nil, errRestoreFinished
+		}
+		restore, decodeErr := schema.DecodeValue[clusterview.Restore](current[schema.RestoreKey])
+		restore.HasWholeLog, restore.HadWholeLog = false, restore.HasWholeLog || restore.HadWholeLog
+		putLosses, err := schema.BuildLossesPut(current[schema.LossesKey], losses)
+		operations := []clientv3.Op{putLosses, clientv3.OpPut(schema.RestoreKey, schema.EncodeValue(restore))}
+		if hasLostCommits {
+			operations = append(operations, clientv3.OpPut(schema.GCSuspendedKey, schema.EncodeValue(schema.LostCommitsSuspensionReason)))
+		}
+		return operations, errors.Join(decodeErr, err)
+	})
+	for index := 0; err == nil && index < len(adopted); index++ {
+		err = c.adoptPartition(ctx, adopted[index])
+	}
+	return err
+}
+
+func (c Store) adoptPartition(ctx context.Context, partition clusterview.Partition) error {
+	key := schema.FormatPartitionKey(schema.PositionPrefix, partition.ID)
+	partition.State, partition.Epoch = clusterview.PartitionDraining, 1
+	_, err := c.etcd.UpdateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[key] != nil {
+			return nil, nil
+		}
+		return append(schema.BuildPartitionPuts(partition), clientv3.OpPut(key, schema.EncodePosition(clusterview.Position{}))), nil
+	})
+	return err
+}
+
+// FinishRestore lets the change log start again. If isLossless, it also ends a suspension of garbage collection by the restore.
+// queueEnds holds the end offset of each data partition, for [metastore.EntryStore.FindCompleteSnapshot].
+func (c Store) FinishRestore(ctx context.Context, isLossless bool, queueEnds map[uint32]uint64) error {
+	_, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.GCSuspendedKey, schema.RestoreGapsKey, schema.ChangeLogKey}, func(current etcdclient.ReadSet) (operations []clientv3.Op, err error) {
+		if current[schema.RestoreKey] == nil {
+			return nil, nil
+		}
+		restore, restoreErr := schema.DecodeValue[clusterview.Restore](current[schema.RestoreKey])
+		gaps, gapsErr := schema.DecodeRestoreGaps(current[schema.RestoreGapsKey])
+		if err := errors.Join(restoreErr, gapsErr); err != nil {
+			return nil, err
+		}
+		// This store has written schema.ChangeLogKey, and has created no tenant yet.
+		gaps.Ranges = append(gaps.Ranges, [2]uint64{uint64(restore.Revision), uint64(current[schema.ChangeLogKey].GetModRevision())})
+		operations = append(operations, clientv3.OpPut(schema.RestoreGapsKey, schema.EncodeValue(gaps)))
+		switch reason := string(current[schema.GCSuspendedKey].GetValue()); {
+		case isLossless && reason == schema.EncodeValue(schema.RestoreSuspensionReason):
+			operations = append(operations, clientv3.OpDelete(schema.GCSuspendedKey))
+		case !isLossless && reason == schema.EncodeValue(operatorSuspensionReason):
+			operations = append(operations, clientv3.OpPut(schema.GCSuspendedKey, schema.EncodeValue(schema.RestoreSuspensionReason)))
+		}
+		return append(operations, clientv3.OpDelete(schema.RestoreKey), clientv3.OpPut(schema.RestoreEndsKey, schema.EncodeValue(queueEnds))), nil
+	})
+	return err
+}

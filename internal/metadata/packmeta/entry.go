@@ -1,0 +1,81 @@
+package packmeta
+
+import "math"
+
+// Entry is a committed pack and the items that have since been removed from it. Its Pack is immutable and shared.
+type Entry struct {
+	*Pack
+	// Revision is the revision of the transaction that added the entry.
+	Revision int64
+	// Removed holds the items that compaction, retention or tenant deletion has removed. The entry is deleted together
+	// with its last item that is live or held.
+	Removed ItemSet
+	// Held is the removed segments whose bytes are kept, so that compaction can restore them. It is nil if there is none.
+	Held ItemSet
+}
+
+// NewEntry returns the entry of a pack committed at revision. It sets the revisions of a writer's segments in pack.
+func NewEntry(pack *Pack, revision int64) Entry {
+	for index := range pack.Segments {
+		if segment := &pack.Segments[index]; segment.NewestRevision == 0 {
+			segment.OldestRevision, segment.NewestRevision = revision, revision
+		}
+	}
+	return Entry{Pack: pack, Revision: revision}
+}
+
+// LiveSegments iterates over the segments that have not been removed, with their item indexes.
+func (e Entry) LiveSegments(yield func(int, *Segment) bool) {
+	for index := range e.Segments {
+		if !e.Removed.Contains(index) && !yield(index, &e.Segments[index]) {
+			return
+		}
+	}
+}
+
+// StoredSegments iterates over the segments that are live or held, with their item indexes.
+func (e Entry) StoredSegments(yield func(int, *Segment) bool) {
+	for index := range e.Segments {
+		if (!e.Removed.Contains(index) || e.Held.Contains(index)) && !yield(index, &e.Segments[index]) {
+			return
+		}
+	}
+}
+
+// LiveQuarantined iterates over the quarantined records that have not been removed, with their item indexes.
+func (e Entry) LiveQuarantined(yield func(int, *QuarantinedRecord) bool) {
+	for index := range e.Quarantined {
+		if item := len(e.Segments) + index; !e.Removed.Contains(item) && !yield(item, &e.Quarantined[index]) {
+			return
+		}
+	}
+}
+
+// EntryUpdate is the effect on the entries of zero or more whole transactions.
+type EntryUpdate struct {
+	// Revision is the metastore revision up to which the update is complete. A watch resumes after it.
+	Revision int64
+	// Snapshot is the revision of the last transaction that changed an entry, or 0 if the update has none.
+	Snapshot int64
+	// SwapRevision is the revision of the last [Swap], or 0 if the update has none.
+	SwapRevision int64
+	// Changes is in commit order, or in key order for a scan. Either way a pack precedes its removed items.
+	Changes []EntryChange
+}
+
+// EntryChange is one of three changes to the entry of Object.
+type EntryChange struct {
+	Object string
+	// Pack, if set, adds the entry with the given Revision. If the entry exists, only its locations and tier differ.
+	Pack     *Pack
+	Revision int64
+	// ReturnsHeldRows means that Pack was added by a swap with [Swap.ReturnsHeldRows]. Only a watch sets it.
+	ReturnsHeldRows bool
+	// Removed, if set, replaces the entry's removed items with a superset, and Held then replaces its held items.
+	Removed, Held ItemSet
+	// IsDeleted deletes the entry.
+	IsDeleted bool
+}
+
+// NoCompleteSnapshot is the result of [metastore.EntryStore.FindCompleteSnapshot] while there is none. It exceeds every snapshot.
+const NoCompleteSnapshot = math.MaxInt64
