@@ -14,6 +14,7 @@ Logstash splits a batch above 20 MiB. It flushes the gzip stream of each part bu
 | Go by `User-Agent` | Proxies and forks change it |
 | Accept a stream that ends with its *first* flush, after a line feed, on `_bulk` only | Chosen. The inflater knows the block boundaries |
 
+Only the first gzip member may end so, because a sender that has closed one closes all.
 HTTP's framing detects a cut in transit. One case is left: a stream that its sender cut exactly at its first flush, and then framed as complete.
 It equals Logstash's request byte for byte, and the reply lists exactly the stored items. Such a body has no CRC, like an uncompressed one.
 Its last four bytes read as a huge size, so admission charges it as the largest body.

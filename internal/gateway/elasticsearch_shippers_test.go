@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/base64"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,6 +44,7 @@ func TestBulkAcceptsFlushedGzipButNoTruncatedBody(t *testing.T) {
 		"flush of no data":        compressWithoutTrailer(t, ""),
 		"cut at a periodic flush": compressWithoutTrailer(t, bulkAction, bulkAction),
 		"cut before the trailer":  complete[:len(complete)-8],
+		"cut in a later member":   slices.Concat(complete, flushed),
 	} {
 		require.Contains(t, sendGzip("/elasticsearch/_bulk", body).body, "invalid_encoding", name)
 	}

@@ -30,12 +30,14 @@ var (
 
 // AppendGzip appends every member of a gzip file (RFC 1952) to output, which it never reallocates.
 func (d *Decoder) AppendGzip(output, input []byte) (extended []byte, err error) {
-	for {
+	for isFirstMember := true; ; isFirstMember = false {
 		if input, err = skipGzipHeader(input); err != nil {
 			return output, err
 		}
 		start := len(output)
-		if output, input, err = d.AppendDeflate(output, input); err != nil {
+		if output, input, err = d.AppendDeflate(output, input); errors.Is(err, ErrEndsAtFirstFlush) && !isFirstMember {
+			return output, io.ErrUnexpectedEOF // Its sender closes members, so this one was truncated.
+		} else if err != nil {
 			return output, err
 		}
 		if len(input) < gzipTrailerSize {
