@@ -25,6 +25,8 @@ type Event struct {
 	Line       int
 	// IsUnterminated marks a last line without a line end, and IsUnclosed an event whose quote or bracket is open at the end of the input.
 	IsUnterminated, IsUnclosed bool
+	// AmbiguityErr, unless nil, forbids storing the event. It is no error of ReadEvent, because the rest of a growing input can resolve it.
+	AmbiguityErr error
 	// HasTimestamp is set by EntryJoiner, for text.
 	HasTimestamp bool
 	// Notice, unless empty, is a constant warning about the event.

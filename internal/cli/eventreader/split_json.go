@@ -27,6 +27,8 @@ type objectSplitter struct {
 	isLog, hasAmbiguousObject bool
 	// expectsElement is set after the opening bracket or a comma of an array. hasLeftArray reports an object that followed neither.
 	isInArray, expectsElement, hasLeftArray bool
+	// isArrayInLog is the value of isLog at the opening bracket of the array.
+	isArrayInLog bool
 	// pendingCount counts the events of a consumed envelope or query reply that takePending is yet to return.
 	pendingCount int
 	takePending  func() Event
@@ -56,7 +58,7 @@ func (s *objectSplitter) ReadEvent() (Event, error) {
 				return s.readStrayText(first == 0)
 			}
 			s.consumeBytes(offset + 1)
-			s.isInArray, s.expectsElement, s.hasLeftArray = true, true, false
+			s.isInArray, s.expectsElement, s.hasLeftArray, s.isArrayInLog = true, true, false, s.isLog
 		case character == '{':
 			s.consumeBytes(offset)
 			isElement := s.expectsElement
@@ -119,6 +121,9 @@ func (s *objectSplitter) readObject(isElement bool) (Event, error) {
 	}
 	next := s.consumeBytes(len(object))
 	next.Notice, next.IsConverted, s.isLog = notice, s.hasAmbiguousObject, true
+	if isElement && s.recordsPath == "" && !s.isArrayInLog && scanner.hasArrayOfObjects {
+		s.checkLastElement(&next)
+	}
 	return next, nil
 }
 
@@ -140,6 +145,10 @@ func (s *objectSplitter) openEnvelope(object []byte, state objectState) (isEnvel
 		return false, nil
 	}
 	whole, offset := s.consumeBytes(len(object)), 0
+	var ambiguityErr error
+	if state == objectOpen && s.endsWithExport(object, found.records) {
+		ambiguityErr = errAppendedExport
+	}
 	if state == objectOpen && len(found.records) > 0 {
 		found.records = append(found.records, envelopeRecord{start: found.records[len(found.records)-1].end, end: len(object)})
 	}
@@ -148,7 +157,7 @@ func (s *objectSplitter) openEnvelope(object []byte, state objectState) (isEnvel
 		whole.Line, offset = whole.Line+bytes.Count(object[offset:record.start], []byte("\n")), record.start
 		next := Event{
 			Start: whole.Start + int64(record.start), End: whole.Start + int64(record.end), Line: whole.Line, Notice: found.notice,
-			IsUnclosed: state == objectOpen, IsConverted: true, EnvelopeText: object[:len(object)-1],
+			IsUnclosed: state == objectOpen, AmbiguityErr: ambiguityErr, IsConverted: true, EnvelopeText: object[:len(object)-1],
 		}
 		next.Data, next.IsText = found.buildEvent(object[record.start:record.end], record)
 		return next

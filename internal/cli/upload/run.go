@@ -185,6 +185,9 @@ func (r *run) readEvent(next eventreader.Event) error {
 	if (next.IsUnclosed || next.IsUnterminated && r.mayGrow()) && next.End > r.text.sent.Length && r.input.SourceName != "" && !r.config.AssumeComplete {
 		return fmt.Errorf("line %d: %w", r.entries.WithholdEntry(next), errIncompleteEvent)
 	}
+	if next.AmbiguityErr != nil && next.End > r.text.sent.Length {
+		return fmt.Errorf("line %d: %w", next.Line, next.AmbiguityErr)
+	}
 	r.entries.AddEvent(next)
 	return nil
 }
