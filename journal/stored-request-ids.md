@@ -36,8 +36,23 @@ A pack of the shared partitions holds many tenants, and cannot skip a record. So
 lookup goes on to fill the cache, and until it ends later cycles defer that stream without waiting. An overflow partition waits 4 s, which slows only its own tenant.
 
 The sweep of deferred records first waited for all tenants. With both catalogs paused for 21 s during a backfill of 10,000 small requests, another tenant's single deferred request was still
-invisible after 65 s. Each tenant now has its own pass. Behind 3,000 requests, the single one was visible within 8 s. The backfill itself is still replayed at about 70 requests a second, since each takes a
-lookup, an upload and a swap. The previous release needs no catalog to commit, and showed all 10,000 after 5 s. Replaying the records of a pack together would need batches in both replay procedures.
+invisible after 65 s. Each tenant now has its own pass. Behind 3,000 requests, the single one was visible within 8 s.
+
+The backfill itself was replayed at about 70 requests a second, since each took a read, a lookup, an upload and a swap, and swaps run one at a time. The previous release needs no catalog
+to commit, and showed all 10,000 after 5 s. A tenant's deferred or withheld records of one pack now share those steps.
+
+| 10,000 requests of one event, `--object-faults s3` | visible after the pause |
+|---|---|
+| One by one, pause of 21 s | 4,316 after 65 s |
+| In batches, pause of 21 s, three runs | All at the first check, after 4 to 5 s |
+| In batches, pause of 71 s, a fifth of the requests sent twice | Each once, after 2 s |
+| The same requests again, in a pause of 24 s | No duplicate within 14 s |
+
+A batch goes through the code of a writer's cycle, so its copies are decided by claims. Three choices were made by reasoning:
+
+- A batch that fails is bisected, depth first. Falling back to single records would bring back the slow rate after any pause that outlasts a lookup's 50 s. Retrying it whole would let one corrupt record block the rest.
+- Pointers and exclusive replays stay single, since each must see the rows of the one before. So do released records with untimed events and event keys, which claim no keys past the window.
+- The batches have procedures of their own, used from cluster version 3 on. An older compactor would ignore a new member of its request, and encode only one of the records.
 
 A lookup costs one listing for each stream and cycle. A file costs one read if its IDs are within 64 KiB of its index, and otherwise one more for each block of 2,048 IDs that may have
 a request. Both are cached, in 128 MiB that tenants share fairly.

@@ -206,5 +206,6 @@ func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*packm
 func (e *Executor) Serve(mux *http.ServeMux) {
 	compactorclient.JobProcedure.Handle(mux, e.RunJob)
 	compactorclient.ReplayProcedure.Handle(mux, e.ReplayRecord)
+	compactorclient.ReplayBatchProcedure.Handle(mux, e.ReplayBatch)
 	compactorclient.PingProcedure.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 }

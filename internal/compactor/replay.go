@@ -16,13 +16,30 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if err != nil {
 		return nil, err
 	}
-	outputs, header, err := encodeRecord(record)
+	outputs, header, err := encodeRecords(record)
 	if err != nil {
 		return nil, err
 	}
 	if !replay.Record.Tenant.IsZero() && header.Tenant != replay.Record.Tenant {
 		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", header.Tenant, replay.Record.Tenant)
 	}
+	result, err := e.uploadReplayed(ctx, outputs)
+	if err == nil {
+		result.RequestID = header.RequestID
+	}
+	return result, err
+}
+
+// ReplayBatch is [Executor.ReplayRecord] for several records of one stream.
+func (e *Executor) ReplayBatch(ctx context.Context, replay *compactorclient.ReplayBatch) (*compactorclient.ReplayResult, error) {
+	outputs, _, err := encodeRecords(replay.Records...)
+	if err != nil {
+		return nil, err
+	}
+	return e.uploadReplayed(ctx, outputs)
+}
+
+func (e *Executor) uploadReplayed(ctx context.Context, outputs []Output) (*compactorclient.ReplayResult, error) {
 	upload := &Upload{Pack: &packmeta.Pack{Tier: packmeta.TierWriter}}
 	for _, output := range outputs {
 		upload.addOutput(output)
@@ -31,24 +48,36 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if err != nil {
 		return nil, err
 	}
-	return &compactorclient.ReplayResult{Pack: packs[0], RequestID: header.RequestID}, nil
+	return &compactorclient.ReplayResult{Pack: packs[0]}, nil
 }
 
-func encodeRecord(payload []byte) (outputs []Output, header batch.Header, err error) {
+// encodeRecords returns the files of the queue records in payloads, and the header of the first. It fails unless all are of one stream.
+func encodeRecords(payloads ...[]byte) (outputs []Output, first batch.Header, err error) {
 	defer recoverAsError(&err)
-	var record batch.Record
-	if err := record.Decode(payload); err != nil {
-		return nil, header, err
-	}
 	var requestIDs segment.RequestIDSet
-	requestIDs.AddRequest(&record.Header)
-	data, infos, err := new(segment.Writer).AppendRequests(nil, 1, func(int) (*batch.Batch, int64, error) { return &record.Batch, record.ReceiptTime, nil }, &requestIDs)
+	for index, payload := range payloads {
+		header, err := batch.DecodeHeader(payload)
+		if err != nil {
+			return nil, first, err
+		}
+		if index == 0 {
+			first = header
+		} else if header.Tenant != first.Tenant || header.Table != first.Table {
+			return nil, first, fmt.Errorf("record %d belongs to %s/%s: expected %s/%s", index, header.Tenant, header.Table, first.Tenant, first.Table)
+		}
+		requestIDs.AddRequest(&header)
+	}
+	var record batch.Record
+	data, infos, err := new(segment.Writer).AppendRequests(nil, len(payloads), func(index int) (*batch.Batch, int64, error) {
+		err := record.Decode(payloads[index])
+		return &record.Batch, record.ReceiptTime, err
+	}, &requestIDs)
 	if err == nil && len(infos) == 0 {
 		err = segment.ErrNoRows
 	}
 	for _, info := range infos {
-		outputs = append(outputs, newOutput(packmeta.Segment{Tenant: record.Tenant, Table: record.Table}, packmeta.TierWriter, info, [][]byte{data[:info.Size]}))
+		outputs = append(outputs, newOutput(packmeta.Segment{Tenant: first.Tenant, Table: first.Table}, packmeta.TierWriter, info, [][]byte{data[:info.Size]}))
 		data = data[info.Size:]
 	}
-	return outputs, record.Header, err
+	return outputs, first, err
 }

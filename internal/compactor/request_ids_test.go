@@ -21,7 +21,7 @@ func encodeRequest(t *testing.T, random *rand.Rand, anchorTime, rowTime int64, r
 	var header batch.Header
 	binary.LittleEndian.PutUint64(header.RequestID[:], random.Uint64())
 	header.SetRequestTimes(batch.RequestTimes{AnchorTime: anchorTime, IsTimed: true})
-	outputs, _, err := encodeRecord(batch.AppendRecord(nil, header, batch.FromEvents(slices.Repeat([]batch.Event{{Time: rowTime}}, rowCount))))
+	outputs, _, err := encodeRecords(batch.AppendRecord(nil, header, batch.FromEvents(slices.Repeat([]batch.Event{{Time: rowTime}}, rowCount))))
 	require.NoError(t, err)
 	return segment.RequestQuery{ID: header.RequestID, MinAnchorTime: anchorTime, MaxAnchorTime: anchorTime}, outputs
 }

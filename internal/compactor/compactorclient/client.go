@@ -29,9 +29,10 @@ const (
 
 // The procedures of a compactor.
 var (
-	JobProcedure    = rpc.Procedure[Job, Result]("compactor/RunJob")
-	ReplayProcedure = rpc.Procedure[Replay, ReplayResult]("compactor/ReplayRecord")
-	PingProcedure   = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
+	JobProcedure         = rpc.Procedure[Job, Result]("compactor/RunJob")
+	ReplayProcedure      = rpc.Procedure[Replay, ReplayResult]("compactor/ReplayRecord")
+	ReplayBatchProcedure = rpc.Procedure[ReplayBatch, ReplayResult]("compactor/ReplayBatch")
+	PingProcedure        = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
 )
 
 // ErrLostDuringJob marks the failure of a compactor that answered just before the job, which may therefore have crashed it.
@@ -86,6 +87,11 @@ func (c *Client) RunJob(ctx context.Context, url string, job *Job) (*Result, err
 // ReplayRecord makes the compactor at url upload a pack with the rows of a quarantined record.
 func (c *Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*ReplayResult, error) {
 	return callWhileAlive(ctx, c, ReplayProcedure, url, replay)
+}
+
+// ReplayBatch makes the compactor at url upload a pack with the rows of several quarantined records. It requires cluster version 3.
+func (c *Client) ReplayBatch(ctx context.Context, url string, replay *ReplayBatch) (*ReplayResult, error) {
+	return callWhileAlive(ctx, c, ReplayBatchProcedure, url, replay)
 }
 
 func callWhileAlive[Request, Response any](ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], url string, request *Request) (*Response, error) {

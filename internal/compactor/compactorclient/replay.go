@@ -28,7 +28,12 @@ func (r *Replay) ReadRecord(ctx context.Context, objects *objstore.Store) ([]byt
 	return data, nil
 }
 
-// ReplayResult is a writer's pack with the rows of a replayed record, and the ID of the record's request.
+// ReplayBatch asks for queue records of one stream to be encoded as one file.
+type ReplayBatch struct {
+	Records [][]byte
+}
+
+// ReplayResult is a writer's pack with the rows of the replayed records. Only that of a [Replay] has the ID of the record's request.
 type ReplayResult struct {
 	Pack *packmeta.Pack
 	// RequestID is claimed by an older controller during a rolling upgrade, which would discard records without it.

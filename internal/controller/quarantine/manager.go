@@ -33,6 +33,7 @@ type Entries interface {
 // Compactors encodes records. [compactorclient.Client] implements it.
 type Compactors interface {
 	ReplayRecord(ctx context.Context, url string, replay *compactorclient.Replay) (*compactorclient.ReplayResult, error)
+	ReplayBatch(ctx context.Context, url string, replay *compactorclient.ReplayBatch) (*compactorclient.ReplayResult, error)
 }
 
 // Dependencies are the components that a [Manager] uses.
@@ -56,7 +57,7 @@ type Manager struct {
 	repackMutex sync.Mutex
 	// replayMutexes maps a tenant.Ref to the *sync.Mutex that an exclusive replay holds from its lookup until its swap.
 	replayMutexes sync.Map
-	// replaySlots bounds the records that are being replayed, and shares that bound among tenants.
+	// replaySlots bounds the batches that are being replayed, and shares that bound among tenants.
 	replaySlots    *fairqueue.Scheduler
 	deferredPasses replayPasses
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -59,17 +60,17 @@ func (m *Manager) ListPayloads(ctx context.Context) (map[string]bool, error) {
 	return names, group.Wait()
 }
 
-// claimRecord calls [payload.ClaimRecord] on any writer.
-func (m *Manager) claimRecord(ctx context.Context, queued *payload.QueuedPointer) ([]byte, error) {
+// callWriter calls procedure on any writer.
+func callWriter[Request, Element any](ctx context.Context, m *Manager, procedure rpc.Procedure[Request, []Element], request *Request) ([]Element, error) {
 	writers := slices.DeleteFunc(m.Views.GetView().ListNodes(writerclient.Role), func(n clusterview.Node) bool { return !n.IsAvailable() })
 	if len(writers) == 0 {
 		return nil, errors.New("no writer is available")
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimRecordTimeout)
 	defer cancel()
-	data, err := payload.ClaimRecord.Call(ctx, m.RPC, writers[rand.IntN(len(writers))].URL, queued)
+	response, err := procedure.Call(ctx, m.RPC, writers[rand.IntN(len(writers))].URL, request)
 	if err != nil {
 		return nil, err
 	}
-	return *data, nil
+	return *response, nil
 }

@@ -1,6 +1,7 @@
 package quarantine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// replayConcurrency overlaps the round trips of records, each of which takes an upload and a swap. It bounds the records of one
+// replayConcurrency overlaps the round trips of batches, each of which takes an upload and a swap. It bounds the batches of one
 // tenant, and the tenants.
 const replayConcurrency = 8
 
@@ -81,31 +82,63 @@ func (m *Manager) groupQuarantinedByTenant(isClaimDeferred bool) map[tenant.Ref]
 	return itemsByTenant
 }
 
-// replayItems tries each of items, and returns the first error.
+// replayItems tries each of items, which are of one tenant and in the order of listQuarantined. It returns the first error.
 func (m *Manager) replayItems(ctx context.Context, items []quarantinedItem) error {
 	var group errgroup.Group
 	group.SetLimit(replayConcurrency)
-	for _, q := range items {
-		group.Go(func() error {
-			slot, err := m.replaySlots.NewJob(q.record.Tenant.ID, 1).Acquire(ctx)
-			if err != nil {
-				return err
+	var replayWithRetries func([]quarantinedItem) error
+	replayWithRetries = func(items []quarantinedItem) error {
+		retries, err := m.attemptReplay(ctx, items)
+		for _, part := range retries {
+			if !group.TryGo(func() error { return replayWithRetries(part) }) {
+				err = cmp.Or(err, replayWithRetries(part))
 			}
-			defer slot.Release()
-			if entry, exists := m.Entries.GetEntry(q.entry.Object); !exists || entry.Removed.Contains(q.item) {
-				return nil // It was replayed, or moved to another pack, after items were listed.
-			}
-			err = m.replayRecord(ctx, q, payload.IsUnreadableReason(q.record.Reason))
-			if apierror.HasCode(err, payload.ErrWinnerUnreadable.Code) {
-				err = m.replayRecord(ctx, q, true)
-			}
-			if err != nil {
-				return fmt.Errorf("replay offset %d of partition %d: %w", q.record.QueueOffset, q.record.Partition, err)
-			}
-			return nil
-		})
+		}
+		return err
+	}
+	for _, part := range planBatches(items, m.Views.GetView().GetClusterVersion()) {
+		group.Go(func() error { return replayWithRetries(part) })
 	}
 	return group.Wait()
+}
+
+// attemptReplay tries items once. It returns the error of a single record, or the smaller batches in which to retry the rest of several.
+func (m *Manager) attemptReplay(ctx context.Context, items []quarantinedItem) (retries [][]quarantinedItem, err error) {
+	slot, err := m.replaySlots.NewJob(items[0].record.Tenant.ID, 1).Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	// A record may have been replayed, or moved to another pack, after items were listed.
+	if items = m.selectLiveItems(items); len(items) == 0 {
+		return nil, nil
+	}
+	if len(items) > 1 {
+		return m.replayBatch(ctx, items), nil
+	}
+	q := items[0]
+	err = m.replayRecord(ctx, q, payload.IsUnreadableReason(q.record.Reason))
+	if apierror.HasCode(err, payload.ErrWinnerUnreadable.Code) {
+		err = m.replayRecord(ctx, q, true)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("replay offset %d of partition %d: %w", q.record.QueueOffset, q.record.Partition, err)
+	}
+	return nil, nil
+}
+
+// selectLiveItems returns those of items that are still quarantined in their pack. REQUIRES: items are of one pack, and not empty.
+func (m *Manager) selectLiveItems(items []quarantinedItem) []quarantinedItem {
+	entry, exists := m.Entries.GetEntry(items[0].entry.Object)
+	return slices.DeleteFunc(slices.Clone(items), func(q quarantinedItem) bool { return !exists || entry.Removed.Contains(q.item) })
+}
+
+func (m *Manager) selectCompactorURL() (string, error) {
+	compactors := compactorclient.ListAvailableNodes(m.Views.GetView())
+	if len(compactors) == 0 {
+		return "", errors.New("no compactor is available")
+	}
+	return compactors[rand.IntN(len(compactors))].URL, nil
 }
 
 // replayRecord has a writer drop the duplicates in a record, and a compactor encode the rest.
@@ -113,9 +146,9 @@ func (m *Manager) replayItems(ctx context.Context, items []quarantinedItem) erro
 // Invariant: the claims of an unreadable pointer decide nothing. So that pointer, and each copy that loses to it, is stored only by
 // an exclusive replay, which finds the rows of the tenant's earlier ones in the stored files.
 func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusive bool) error {
-	compactors := compactorclient.ListAvailableNodes(m.Views.GetView())
-	if len(compactors) == 0 {
-		return errors.New("no compactor is available")
+	compactorURL, err := m.selectCompactorURL()
+	if err != nil {
+		return err
 	}
 	replay := &compactorclient.Replay{Pack: objstore.Object{Name: q.entry.Object, Locations: q.entry.Locations}, Record: *q.record}
 	encoded, err := replay.ReadRecord(ctx, m.Objects)
@@ -127,16 +160,16 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 		mutex.(*sync.Mutex).Lock()
 		defer mutex.(*sync.Mutex).Unlock()
 	}
-	if replay.Data, err = m.claimRecord(ctx, &payload.QueuedPointer{
+	if replay.Data, err = callWriter(ctx, m, payload.ClaimRecord, &payload.QueuedPointer{
 		Pointer: payload.DecodePointer(encoded), Partition: q.record.Partition, QueueOffset: q.record.QueueOffset, Data: encoded,
 		IsLate: !q.record.IsClaimDeferred(), IsExclusive: isExclusive,
 	}); err != nil {
 		return err
 	}
 	if len(replay.Data) == 0 {
-		return m.replaceQuarantined(q, nil, nil)
+		return m.replaceQuarantined([]quarantinedItem{q}, nil, nil)
 	}
-	result, err := m.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
+	result, err := m.Compactors.ReplayRecord(ctx, compactorURL, replay)
 	if err != nil {
 		return err
 	}
@@ -144,20 +177,24 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 	if isExclusive && result.RequestID != [16]byte{} {
 		copies = slices.DeleteFunc(m.listQuarantined(), func(other quarantinedItem) bool { return other.getPointerRequestID() != result.RequestID })
 	}
-	return m.replaceQuarantined(q, result.Pack, copies)
+	return m.replaceQuarantined([]quarantinedItem{q}, result.Pack, copies)
 }
 
-// replaceQuarantined removes a quarantined record and its unreadable copies, and adds pack unless that is nil. It returns only once the swap
-// is applied or never will be, because a delayed one would break the exclusion of the next replay.
-func (m *Manager) replaceQuarantined(q quarantinedItem, pack *packmeta.Pack, copies []quarantinedItem) error {
+// replaceQuarantined removes items, which are of one pack, and their unreadable copies, and adds pack unless that is nil. It changes
+// nothing if one of items is gone, since pack has its rows. It returns only once the swap is applied or never will be, because a delayed
+// one would break the exclusion of the next replay.
+func (m *Manager) replaceQuarantined(items []quarantinedItem, pack *packmeta.Pack, copies []quarantinedItem) error {
 	for backoff := (retry.Backoff{}); ; {
 		err := m.Swapper.Commit(m.lifetime, func(builder *swap.Builder) error {
-			if !builder.RemoveItem(q.entry.Object, q.item) || pack == nil {
+			entry, exists := builder.GetEntry(items[0].entry.Object)
+			if !exists || slices.ContainsFunc(items, func(q quarantinedItem) bool { return entry.Removed.Contains(q.item) }) {
 				return nil
 			}
-			builder.AddPack(pack, nil)
-			for _, other := range copies {
-				builder.RemoveItem(other.entry.Object, other.item)
+			for _, q := range slices.Concat(items, copies) {
+				builder.RemoveItem(q.entry.Object, q.item)
+			}
+			if pack != nil {
+				builder.AddPack(pack, nil)
 			}
 			return nil
 		})

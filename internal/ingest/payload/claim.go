@@ -13,6 +13,32 @@ import (
 // events that won, or nothing. It can be repeated.
 var ClaimRecord = rpc.Procedure[QueuedPointer, []byte]("payload/ClaimRecord")
 
+// ClaimBatch is [ClaimRecord] for several records, which are claimed and looked up together as in a writer's cycle. Its result is
+// parallel to them. It requires cluster version 3.
+var ClaimBatch = rpc.Procedure[RecordBatch, []ClaimResult]("payload/ClaimBatch")
+
+// RecordBatch holds quarantined records that are no pointers, and have distinct positions in the queue.
+type RecordBatch struct {
+	Records []QueuedRecord
+	// IsLate is that of a [QueuedPointer].
+	IsLate bool
+}
+
+// QueuedRecord is a record with its position in the queue.
+type QueuedRecord struct {
+	Partition   uint32
+	QueueOffset uint64
+	Data        []byte
+}
+
+// ClaimResult is the outcome of one record of a [RecordBatch].
+type ClaimResult struct {
+	// IsDecided is false if the record must stay quarantined. [ClaimRecord] reports the cause.
+	IsDecided bool
+	// Data is a record of the events that won. It is empty if nothing is left to store.
+	Data []byte
+}
+
 // ErrWinnerUnreadable is the result of [ClaimRecord] for a record that needs IsExclusive, because it has lost a claim to an unreadable pointer.
 var ErrWinnerUnreadable = apierror.New(apierror.Unavailable, "winner_unreadable", "an earlier copy is a pointer whose payload is unreadable")
 

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
@@ -18,18 +19,9 @@ func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer)
 	if err != nil {
 		return nil, err
 	}
-	scope := &claimScope{
-		hasTaken: func(dedupclient.Location) bool { return false }, timeout: maxLookupDuration, duplicates: duplicateCounts{},
-		isLate: queued.IsLate, isExclusive: queued.IsExclusive,
-	}
 	location := dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}
-	winners, err := w.selectWinners(ctx, scope, []record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}})
-	if err == nil {
-		winners, err = w.dropStoredCopies(ctx, scope, winners)
-	}
-	if err == nil {
-		err = w.dropDuplicateEvents(ctx, scope, winners)
-	}
+	winners, err := w.claimQuarantined(ctx, claimScope{isLate: queued.IsLate, isExclusive: queued.IsExclusive},
+		[]record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}})
 	if err != nil || len(winners) == 0 {
 		return nil, err
 	}
@@ -37,8 +29,53 @@ func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer)
 	if r.needsExclusiveReplay {
 		return nil, payload.ErrWinnerUnreadable
 	}
-	if _, isIDStored := r.GetRequestTimes(); r.err != nil || r.RowCount == 0 && !isIDStored {
+	if r.err != nil || !r.hasContent() {
 		return nil, r.err
 	}
 	return &r.payload, nil
+}
+
+// claimBatch serves [payload.ClaimBatch].
+func (w *writer) claimBatch(ctx context.Context, request *payload.RecordBatch) (*[]payload.ClaimResult, error) {
+	records, results := make([]record, len(request.Records)), make([]payload.ClaimResult, len(request.Records))
+	indexes := make(map[dedupclient.Location]int, len(records))
+	for index, queued := range request.Records {
+		r := record{location: dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}, payload: queued.Data}
+		if _, exists := indexes[r.location]; exists {
+			return nil, fmt.Errorf("the batch has offset %d of partition %d twice", queued.QueueOffset, queued.Partition)
+		}
+		r.Header, r.err = batch.DecodeHeader(queued.Data)
+		records[index], indexes[r.location], results[index].IsDecided = r, index, true
+	}
+	winners, err := w.claimQuarantined(ctx, claimScope{isLate: request.IsLate}, records)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range winners {
+		result := &results[indexes[r.location]]
+		if result.IsDecided = r.err == nil; result.IsDecided && r.hasContent() {
+			result.Data = r.payload
+		}
+	}
+	return &results, nil
+}
+
+// claimQuarantined takes records through the claims and lookups of a cycle, and returns those that are not dropped. It uses only
+// isLate and isExclusive of scope.
+func (w *writer) claimQuarantined(ctx context.Context, scope claimScope, records []record) ([]record, error) {
+	scope.hasTaken, scope.timeout, scope.duplicates = func(dedupclient.Location) bool { return false }, maxLookupDuration, duplicateCounts{}
+	winners, err := w.selectWinners(ctx, &scope, records)
+	if err == nil {
+		winners, err = w.dropStoredCopies(ctx, &scope, winners)
+	}
+	if err == nil {
+		err = w.dropDuplicateEvents(ctx, &scope, winners)
+	}
+	return winners, err
+}
+
+// hasContent reports whether r has rows or a request ID to store.
+func (r *record) hasContent() bool {
+	_, isIDStored := r.GetRequestTimes()
+	return r.RowCount > 0 || isIDStored
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 func TestRetryAfterItsClaimHasExpiredIsStoredOnceIfItShowsItsAge(t *testing.T) {
@@ -209,26 +208,4 @@ func TestDeferredRecordIsReplayedWhileTheReplayOfAnotherTenantHangs(t *testing.T
 	c.WaitUntil("the other tenant's events are visible", func() bool { return slices.Equal(c.ReadIDs(other), []int64{0, 1}) })
 	resumeFirst()
 	c.WaitUntil("the first tenant's events are visible", func() bool { return len(c.ReadIDs(c.stream)) == 101 })
-}
-
-// Each deferred record takes its own lookup, upload and swap, so a backlog of them becomes visible slowly.
-func TestKnownBugDeferredRecordsAreReplayedOneByOne(t *testing.T) {
-	t.Parallel()
-	const recordCount = 40
-	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
-	c.commitRequests(sharedPartition, request{ids: []int64{0}, eventTime: lastYear})
-	c.expireClaims(time.Now().Add(-testWindow))
-	resume := func() {}
-	if !knownbugs.IsControl() {
-		resume = c.blockReads(c.stream)
-	}
-	for id := range int64(recordCount) {
-		c.appendRecord(otherPartition, c.encodeRequest(c.stream, request{ids: []int64{1 + id}, eventTime: lastYear}))
-	}
-	c.startWriter("writer-1")
-	c.waitForCommit(otherPartition)
-	resume()
-	c.WaitUntil("every event is visible", func() bool { return len(c.ReadIDs(c.stream)) == 1+recordCount })
-	fileCount := len(c.ListFiles(c.stream)) - 1
-	knownbugs.ReportResult(t, fileCount == recordCount, "the %d records of one cycle are stored in %d files", recordCount, fileCount)
 }

@@ -27,7 +27,7 @@ const (
 
 var errClaimDeferred = errors.New(packmeta.ReasonClaimDeferred)
 
-// claimScope is the situation in which records are claimed: one cycle of a pipeline, or the replay of a quarantined record.
+// claimScope is the situation in which records are claimed: one cycle of a pipeline, or a replay of quarantined records.
 type claimScope struct {
 	// hasTaken reports whether the pipeline holds the intact record at a location, and commits it no later than this cycle.
 	hasTaken func(dedupclient.Location) bool

@@ -106,6 +106,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		finder: lookup.NewFinder(dependencies.Catalog, dependencies.Objects, n.Logger),
 	}
 	payload.ClaimRecord.Handle(n.Mux, w.claimRecord)
+	payload.ClaimBatch.Handle(n.Mux, w.claimBatch)
 	w.followAssignments(ctx, commitContext)
 	return nil
 }
