@@ -34,6 +34,25 @@ predecessor if nothing has closed them, as when a machine is destroyed. The firs
 leader. `TestEmptyMemberReplacesTheStreamsOfItsPredecessor` shows that this fails, because every peer has such a stream. An empty member now opens
 streams through a second transport, and closes each once etcd knows that peer.
 
+## A snapshot in an idle cluster
+
+Under the race detector, with eight copies of a test on eight cores, an empty member did not serve for 60 s in 3 of 8 runs. Some logs had a failed transfer of a
+snapshot, which was not the cause: the member had received and applied one. etcd raises its committed index for a snapshot, but its applied index only for an
+entry, and it rejects its own proposals with "too many requests" while the two differ by more than 5,000. If the snapshot already contained the member's first
+write and nobody else wrote, no entry followed, and etcd repeated that write in a busy loop. A serving member that received a snapshot rejected writes in the same way.
+
+A member whose applied index is behind a snapshot now passes a proposal directly to Raft, which has no such check, every 500 ms until an entry follows. The
+proposal lists alarms, as the barrier's does. The gate is unchanged, and the member still serves only after its own write. The test then passed 32 of 32 runs under that load.
+
+| alternative (not built) | why not |
+|---|---|
+| An empty entry | The leader renews every lease when it applies one |
+| A request that another member write | Needs a new procedure, which members of the previous release lack |
+| A periodic write by the leader | An idle cluster would sync its logs for ever |
+
+`TestEmptyMemberServesAfterASnapshotThatContainsItsFirstWrite` forces that order, and failed 8 of 8 runs without the proposal. An earlier version delayed the snapshot by
+rejecting its transfers. That exposed a data race inside etcd, between `Read` and `Close` of the aborted request's body, so the test sends a heartbeat to the disconnected member instead.
+
 ## Evidence
 
 `decide` does no I/O. A seeded simulation runs it against a model of Raft, with crashes, emptied and rolled-back disks, lost messages, and

@@ -160,24 +160,8 @@ func TestComparisonWithAFlippedBitStopsAMemberThatNoClientAsked(t *testing.T) {
 func TestSnapshotThatAServingMemberReceivesGetsChecksums(t *testing.T) {
 	c := startClusterWithoutComparisons(t)
 	running, client := c.members[0].member.running.Load(), c.connect(c.members[0])
-	for _, index := range []int{1, 2} {
-		c.getServer(index).CutPeer(c.getServer(0).MemberID())
-	}
-	var group errgroup.Group
-	group.SetLimit(256)
-	for range snapshotEntryCount + catchUpEntryCount {
-		group.Go(func() error {
-			c.waitUntil("a write succeeds", func() bool {
-				_, err := c.getServer(1).Put(t.Context(), &pb.PutRequest{Key: []byte("other")})
-				return err == nil
-			})
-			return nil
-		})
-	}
-	require.NoError(t, group.Wait())
-	for _, index := range []int{1, 2} {
-		c.getServer(index).MendPeer(c.getServer(0).MemberID())
-	}
+	reconnect := c.disconnectAndCompactLog()
+	reconnect()
 	c.waitUntil("member-0 serves the snapshot", func() bool {
 		_, err := client.ReadRevision(t.Context())
 		return err == nil && running.etcd.Server.Backend() != running.initialDatabase

@@ -126,6 +126,7 @@ func (m *member) runEtcd(ctx context.Context, plan startPlan) error {
 	if plan.hasEmptyLog {
 		group.Go(func() error { return m.receiveFromPeers(ctx, running.etcd.Server, plan.members) })
 	}
+	group.Go(func() error { return advanceAppliedIndex(ctx, running.etcd.Server) })
 	group.Go(func() error { return m.detectRemoval(ctx, running, plan) })
 	group.Go(func() error { return m.startServices(ctx, group, running) })
 	return group.Wait()
