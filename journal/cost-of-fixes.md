@@ -58,3 +58,32 @@ For `992c3ca` against `29e1d65`. During the first run of `992c3ca` the host with
 
 The median CPU of the warm queries is 17% higher, but the ranges overlap. The wall time is about 17 s longer. We attribute that to the first keys of the 4,000 tenants, which now
 wait for the change log: on another machine, creating them took 36 and 41 s against 21 s. Later commits were not measured.
+
+## The fixes for cluster version 3
+
+`4c553fa` against `e380f6a4`, in four alternating runs on 32 idle AMD EPYC cores. Every run stored each event exactly once.
+
+    zorvane bench --data-dir DIR --rate 800000 --dashboards 100 --duration 20s
+
+| measure | before | after |
+|---|---|---|
+| Server CPU, s per million events | 7.01, 6.08, 5.95, 5.96 | 6.22, 6.40, 6.16, 6.52 |
+| Of that, the gateways | 3.09, 2.97, 2.93, 2.90 | 3.01, 3.07, 2.97, 3.17 |
+| Of that, the metastore | 0.275, 0.251, 0.247, 0.254 | 0.273, 0.287, 0.279, 0.303 |
+| Of that, the deduplicators | 0.034, 0.030, 0.030, 0.028 | 0.036, 0.036, 0.036, 0.038 |
+| Ingest p99, ms | 37.6, 35.5, 35.9, 35.7 | 35.2, 36.1, 35.2, 35.9 |
+| Panel p99, ms | 150, 107, 96, 115 | 106, 93, 106, 99 |
+| Stored bytes per event | 29.1, 29.2, 29.2, 29.2 | 29.3 in each run |
+
+**Ingest costs about 5% more CPU:** the medians are 6.02 and 6.31. The ranges overlap only because the first run on a new machine is slow, and that one always has the earlier build.
+The difference is spread over all roles, and we did not bisect it. The metastore's 12% fits its checksums and the clock's write every 2 s.
+
+Two earlier series, which also ran the nine warm queries:
+
+| after | CPU before | CPU after | query CPU before, ms | query CPU after, ms |
+|---|---|---|---|---|
+| `272af85`, before the fixes of what independent tests found | 7.63, 6.31, 6.21 | 6.84, 6.23, 6.45 | 24.9, 19.2, 17.3 | 19.7, 18.5, 18.0 |
+| `f4badff4`, after the package splits | 10.1, 8.61, 5.91 | 10.8, 6.24, 6.29 | 29.2, 30.6, 16.1 | 33.8, 11.5, 19.1 |
+
+From the first we concluded that the fixes cost nothing, which was wrong. In the second, the host withheld 440 to 1,290 s of CPU from each of the first three runs, and the new build's first one fell
+7 s behind. The workload does not show the costs of span keys, of single-event requests' stored IDs, or of statements on text that spells numbers. The entries of those designs have them.

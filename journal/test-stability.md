@@ -78,6 +78,8 @@ and in its own network namespace, where no suite can take another's port. We siz
   scripts' runner ignored that. The first port of the isolation scenarios used TLS, like the rest of its suite, and then failed without its trigger too, on one CPU.
 - The first run of all four jobs took 719 s, at load averages of up to 120 from other work on the same machine. In the second, under similar load,
   `TestQuietTenantsKeepTheirPromisesBesideNoisyOnes` had a p99 of 338 ms on six CPUs that the other work used too. It used to have the whole machine, so the tests that judge latency now run last, on 24 and 8 CPUs.
+  The next run passed in 661 s.
+- Ten repeats of the 256 new unit tests with the race detector found one that failed four times. The cause was [in the product](metastore-rejoin.md).
 
 ## Unit tests with more threads than cores
 
