@@ -17,7 +17,7 @@ that test, and the Raft library has no protection either. Even with all members 
 
 ## Mechanism
 
-`internal/queue/replica/gate.go` has the argument. Each start draws a nonce, which every reply must echo.
+`internal/queue/replica/rejoin_check.go` has the argument. Each start draws a nonce, which every reply must echo.
 
 - **Grant.** The leader campaigns again while it ignores the member, commits an entry, and grants. Proposals survive the election, so
   their outcome stays known.

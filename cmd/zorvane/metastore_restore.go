@@ -171,8 +171,8 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 }
 
 func printRestoreReport(report backup.Report) {
-	for _, finding := range report.Findings {
-		fmt.Println(finding)
+	for _, problem := range report.Problems {
+		fmt.Println(problem)
 	}
 	if report.SkippedCount > 0 {
 		fmt.Printf("skipped %d records\n", report.SkippedCount)

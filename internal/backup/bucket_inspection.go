@@ -12,8 +12,8 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-// ErrGenerationInUse reports a restored store that would issue the revisions and partition IDs of another restore again.
-var ErrGenerationInUse = errors.New("another restore was finished since this file was created: " +
+// ErrRestoreGenerationInUse reports a restored store that would issue the revisions and partition IDs of another restore again.
+var ErrRestoreGenerationInUse = errors.New("another restore was finished since this file was created: " +
 	"create a new file with download-backup, or with update-database from this one, and restore that")
 
 // inspectHistory compares the restored store with the markers and the change log. own is the history that the restore begins.
@@ -23,7 +23,7 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 		return err
 	}
 	if slices.ContainsFunc(markers, own.isFencedBy) {
-		return ErrGenerationInUse
+		return ErrRestoreGenerationInUse
 	}
 	source := newHistory(own.storageID, restore.Revision, restore.LogID)
 	if slices.ContainsFunc(markers, source.isSupersededBy) {
@@ -50,7 +50,7 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 	}
 	isLogged, isRestored := slices.Contains(markers, historyMarker{source, markerLogged}), slices.Contains(markers, historyMarker{source, markerRestored})
 	if isLogged && (restore.HasWholeLog || restore.HadWholeLog) || !isLogged && !isRestored {
-		found.addFinding("the bucket does not have the file's change log %s, so the file may be from another cluster", restore.LogID)
+		found.addProblem("the bucket does not have the file's change log %s, so the file may be from another cluster", restore.LogID)
 	}
 	return nil
 }
@@ -82,7 +82,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 		}
 		isOwner = isOwner || err == nil
 	}
-	found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
+	found.addProblem("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
 	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
 		found.hasLostCommits = true
 		for _, object := range missing {

@@ -25,7 +25,7 @@ type Client struct {
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
 func (c Client) Sync(ctx context.Context) error {
-	request := &syncRequest{Interval: c.SyncInterval, Generation: clusterview.GetRestoreGeneration(c.Views.GetView().Revision)}
+	request := &syncRequest{Interval: c.SyncInterval, RestoreGeneration: clusterview.GetRestoreGeneration(c.Views.GetView().Revision)}
 	for backoff := (retry.Backoff{}); ; {
 		if c.RequiresLog {
 			if log, err := c.Recovery.ReadLogStatus(ctx); err == nil && log.Suspension == nil && (log.ID == "" || log.ConfirmedStopRevision != 0) {

@@ -83,7 +83,7 @@ func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
 		}
 
 		setAnsweringEndpoints(0b1)
-		marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
+		marker := historyMarker{history{storageID: l.storageID, restoreGeneration: 1, logID: "NEXT"}, markerRestored}
 		require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
 		require.ErrorIs(t, l.flush(ctx), metaapi.ErrRolledBack)
 	}
@@ -95,7 +95,7 @@ func TestStoppedLogFailsIfNoLocationOfARestoreMarkerAnswers(t *testing.T) {
 	l.BackupInterval = 0
 	require.NoError(t, l.flush(ctx))
 	l.backends[0].SetHook(refuseRequest)
-	require.NoError(t, history{storageID: l.storageID, generation: 1, logID: "NEXT"}.fenceEarlierHistories(ctx, l.Store))
+	require.NoError(t, history{storageID: l.storageID, restoreGeneration: 1, logID: "NEXT"}.fenceEarlierHistories(ctx, l.Store))
 	for _, backend := range l.backends {
 		backend.SetHook(refuseRequest)
 	}

@@ -31,8 +31,8 @@ var ErrNoRestore = errors.New("the metadata store has no unfinished restore")
 
 // Report describes what [Finisher.FinishRestore] did.
 type Report struct {
-	// Findings describes each difference between the restored metadata and the cluster.
-	Findings []string
+	// Problems describes each difference between the restored metadata and the cluster.
+	Problems []string
 	// SkippedCount is the number of committed records that the restored metadata lacks, apart from those of deleted partitions.
 	SkippedCount uint64
 	// RecoveredTenants were created after the restored revision, and have acknowledged events or are in a node's view.
@@ -60,7 +60,7 @@ type Finisher struct {
 	Sleep func(context.Context, time.Duration) bool
 }
 
-// FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has findings and
+// FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has problems and
 // isLossAccepted is false, it leaves the restore unfinished and returns ErrIncompleteRestore, so that the operator can restore from a better file.
 func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (report Report, err error) {
 	view, err := f.Metastore.LoadView(ctx)
@@ -75,7 +75,7 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	if err != nil {
 		return report, err
 	}
-	if len(found.findings) > 0 {
+	if len(found.problems) > 0 {
 		if err := f.acceptLoss(ctx, found, dedupclient.CountShards(view)); err != nil {
 			return report, err
 		}
@@ -93,10 +93,10 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	if err := f.inspectRecords(ctx, found, tenants); err != nil {
 		return report, err
 	}
-	if err := found.checkFindings(isLossAccepted); err != nil {
+	if err := found.checkProblems(isLossAccepted); err != nil {
 		return report, err
 	}
-	report.Findings, report.IsLossless = found.findings, view.Restore.HasWholeLog && len(found.findings) == 0
+	report.Problems, report.IsLossless = found.problems, view.Restore.HasWholeLog && len(found.problems) == 0
 	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.TenantStore); err != nil {
 		return report, err
 	}
@@ -146,12 +146,12 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 		if err != nil {
 			return nil, err
 		}
-		return found, found.checkFindings(isLossAccepted)
+		return found, found.checkProblems(isLossAccepted)
 	}
 	found, err := inspect()
 	if err == nil && !isLossAccepted {
 		if err = f.inspectRecords(ctx, found, lostTenants{view: view, incarnations: map[string]uint64{}}); err == nil {
-			err = found.checkFindings(false)
+			err = found.checkProblems(false)
 		}
 	}
 	if err != nil {
@@ -174,12 +174,12 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 	return inspect()
 }
 
-// checkFindings returns ErrIncompleteRestore if there are findings and isLossAccepted is false.
-func (i *inspection) checkFindings(isLossAccepted bool) error {
-	if len(i.findings) == 0 || isLossAccepted {
+// checkProblems returns ErrIncompleteRestore if there are problems and isLossAccepted is false.
+func (i *inspection) checkProblems(isLossAccepted bool) error {
+	if len(i.problems) == 0 || isLossAccepted {
 		return nil
 	}
-	return fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(i.findings, "\n"))
+	return fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(i.problems, "\n"))
 }
 
 // acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.

@@ -11,14 +11,14 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-func TestQueueNodeThatAcceptsDataLossIsAFinding(t *testing.T) {
+func TestQueueNodeThatAcceptsDataLossIsAProblem(t *testing.T) {
 	view := clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{{Name: "queue-0", Role: queue.Role}}})
 	for acceptsDataLoss, expectedCount := range map[bool]int{false: 0, true: 1} {
 		found, finisher := &inspection{}, Finisher{ListReplicas: func(context.Context, string) ([]queue.Replica, error) {
 			return []queue.Replica{{AcceptsDataLoss: acceptsDataLoss}}, nil
 		}}
 		finisher.inspectQueueNodes(t.Context(), found, view)
-		require.Len(t, found.findings, expectedCount)
+		require.Len(t, found.problems, expectedCount)
 	}
 }
 

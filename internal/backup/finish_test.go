@@ -66,7 +66,7 @@ func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {
 func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *testing.T) {
 	ctx := t.Context()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
-	advance := metastore.Advance{Partition: partition, Epoch: 1, Next: clusterview.Position{Offset: 1, Checksum: 1}, Generation: 7}
+	advance := metastore.Advance{Partition: partition, OwnerEpoch: 1, Next: clusterview.Position{Offset: 1, Checksum: 1}, LogGeneration: 7}
 	_, err := client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
 	require.NoError(t, err)
 	finisher := newTestFinisher(client, records)
@@ -82,7 +82,7 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 	snapshot, err := client.FindCompleteSnapshotStale(ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, packmeta.NoCompleteSnapshot, snapshot)
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, Epoch: 2, Next: clusterview.Position(status.End)}}})
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, OwnerEpoch: 2, Next: clusterview.Position(status.End)}}})
 	require.NoError(t, err)
 	snapshot, err = client.FindCompleteSnapshot(ctx)
 	require.NoError(t, err)

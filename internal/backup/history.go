@@ -16,14 +16,14 @@ import (
 
 // history identifies the sequence of transactions that begins with a bootstrap or a restore.
 type history struct {
-	storageID  string
-	generation int64
+	storageID         string
+	restoreGeneration int64
 	// logID is empty until the first change log of a bootstrapped store starts.
 	logID string
 }
 
 func newHistory(storageID string, revision int64, logID string) history {
-	return history{storageID: storageID, generation: clusterview.GetRestoreGeneration(revision), logID: logID}
+	return history{storageID: storageID, restoreGeneration: clusterview.GetRestoreGeneration(revision), logID: logID}
 }
 
 type markerState string
@@ -47,7 +47,7 @@ type historyMarker struct {
 func formatMarkerPrefix(storageID string) string { return objectPrefix + "history-" + storageID + "/" }
 
 func (m historyMarker) formatName() string {
-	return fmt.Sprintf("%s%08x-%s-%s", formatMarkerPrefix(m.storageID), m.generation, m.state, m.logID)
+	return fmt.Sprintf("%s%08x-%s-%s", formatMarkerPrefix(m.storageID), m.restoreGeneration, m.state, m.logID)
 }
 
 func (m historyMarker) putCopy(ctx context.Context, store *objstore.Store, location string) error {
@@ -56,7 +56,7 @@ func (m historyMarker) putCopy(ctx context.Context, store *objstore.Store, locat
 
 // isFencedBy reports whether marker belongs to a history that has replaced h.
 func (h history) isFencedBy(marker historyMarker) bool {
-	return marker.generation >= h.generation && marker.history != h
+	return marker.restoreGeneration >= h.restoreGeneration && marker.history != h
 }
 
 // isSupersededBy reports whether a history that has replaced h may have trimmed or deleted what h refers to.
@@ -69,7 +69,7 @@ func listMarkersAt(ctx context.Context, store *objstore.Store, location, storage
 	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
 		marker := historyMarker{history: history{storageID: storageID}}
 		fields := strings.ReplaceAll(strings.TrimPrefix(info.Name, prefix), "-", " ")
-		if _, err := fmt.Sscanf(fields, "%x %s %s", &marker.generation, &marker.state, &marker.logID); err != nil {
+		if _, err := fmt.Sscanf(fields, "%x %s %s", &marker.restoreGeneration, &marker.state, &marker.logID); err != nil {
 			return fmt.Errorf("parse the name of history marker %s: %w", info.Name, err)
 		}
 		markers = append(markers, marker)

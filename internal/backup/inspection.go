@@ -13,12 +13,12 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-const lostCommitsFinding = "the restored metadata lacks commits whose records the queue no longer has"
+const lostCommitsProblem = "the restored metadata lacks commits whose records the queue no longer has"
 
 // inspection is the result of comparing a restored metastore with the cluster. Making one changes nothing.
 type inspection struct {
-	findings []string
-	// hasLostCommits is true if a finding shows that the lost store was ahead of the restored one.
+	problems []string
+	// hasLostCommits is true if a problem shows that the lost store was ahead of the restored one.
 	hasLostCommits bool
 	// hasWholeLog is true if the restored store has every change that the log has now.
 	hasWholeLog bool
@@ -55,13 +55,13 @@ func (p *partitionState) countSkipped() uint64 {
 	return max(p.status.Trimmed.Offset, p.committed.Offset) - p.committed.Offset
 }
 
-func (i *inspection) addFinding(format string, arguments ...any) {
-	i.findings = append(i.findings, fmt.Sprintf(format, arguments...))
+func (i *inspection) addProblem(format string, arguments ...any) {
+	i.problems = append(i.problems, fmt.Sprintf(format, arguments...))
 }
 
 func (i *inspection) addLostCommits(format string, arguments ...any) {
 	i.hasLostCommits = true
-	i.addFinding(format, arguments...)
+	i.addProblem(format, arguments...)
 }
 
 // inspectCluster compares the store of view, whose restore begins the history own, with the bucket and the queue.
@@ -70,8 +70,8 @@ func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, ow
 	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
 	}
-	found.hasCurrentEntries = (view.Restore.HasWholeLog || view.Restore.HadWholeLog) && len(found.findings) == 0
-	found.hasWholeLog = view.Restore.HasWholeLog && len(found.findings) == 0
+	found.hasCurrentEntries = (view.Restore.HasWholeLog || view.Restore.HadWholeLog) && len(found.problems) == 0
+	found.hasWholeLog = view.Restore.HasWholeLog && len(found.problems) == 0
 	if err := f.inspectPacks(ctx, found, own.storageID); err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (i *inspection) addPartition(p partitionState, err error) error {
 	switch {
 	case p.State == clusterview.PartitionCreating && errors.Is(err, context.DeadlineExceeded):
 		if !i.isProvenEmpty(p.Partition) { // The log may lack its activation.
-			i.addFinding("partition %d may have records, and does not answer: start the queue nodes %v", p.ID, p.Members)
+			i.addProblem("partition %d may have records, and does not answer: start the queue nodes %v", p.ID, p.Members)
 		}
 		return nil
 	case err != nil:
@@ -122,12 +122,12 @@ func (i *inspection) addPartition(p partitionState, err error) error {
 	case p.isDeleted && p.State == clusterview.PartitionDraining && (i.hasWholeLog || p.Kind == clusterview.PartitionClaims):
 		return nil // The log had the commit of its last record before it was deleted.
 	case p.isDeleted:
-		i.addLostCommits("%s: partition %d was deleted after the restored revision", lostCommitsFinding, p.ID)
+		i.addLostCommits("%s: partition %d was deleted after the restored revision", lostCommitsProblem, p.ID)
 	case p.countSkipped() > 0:
 		i.addLostCommits("%s: partition %d is committed up to offset %d and trimmed up to offset %d",
-			lostCommitsFinding, p.ID, p.committed.Offset, p.status.Trimmed.Offset)
+			lostCommitsProblem, p.ID, p.committed.Offset, p.status.Trimmed.Offset)
 	case p.hasDiverged:
-		i.addFinding("the queue has lost records, including any that were not committed: partition %d does not continue committed offset %d", p.ID, p.committed.Offset)
+		i.addProblem("the queue has lost records, including any that were not committed: partition %d does not continue committed offset %d", p.ID, p.committed.Offset)
 	}
 	i.partitions = append(i.partitions, p)
 	return nil
@@ -171,11 +171,11 @@ func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view
 		}
 		// No position shows the loss of a partition that had no commit.
 		if slices.ContainsFunc(inventories[index], func(r queue.Replica) bool { return r.AcceptsDataLoss }) {
-			found.addFinding("%s runs with --accept-data-loss, so it cannot show whether the queue has lost records", n.Name)
+			found.addProblem("%s runs with --accept-data-loss, so it cannot show whether the queue has lost records", n.Name)
 		}
 	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) >= queue.ReplicaCount && !found.hasWholeLog {
-		found.addFinding("%d queue nodes do not answer, so they may have partitions that the restored metadata lacks: %v", len(failures), failures[0])
+		found.addProblem("%d queue nodes do not answer, so they may have partitions that the restored metadata lacks: %v", len(failures), failures[0])
 	}
 	unknown := map[uint32]queue.Replica{}
 	for _, replica := range slices.Concat(inventories...) {

@@ -22,7 +22,7 @@ func TestUnansweredPartitionIsSkippedOnlyIfItsMembersProveItEmpty(t *testing.T) 
 	empty, written := []queue.Replica{{Partition: queue.Partition{ID: 7}}}, []queue.Replica{{Partition: queue.Partition{ID: 7}, WasWritten: true}}
 	for _, test := range []struct {
 		replicasByNode       map[string][]queue.Replica
-		expectedFindingCount int
+		expectedProblemCount int
 	}{
 		{nil, 1},
 		{map[string][]queue.Replica{"a": empty}, 1},
@@ -31,7 +31,7 @@ func TestUnansweredPartitionIsSkippedOnlyIfItsMembersProveItEmpty(t *testing.T) 
 	} {
 		found := &inspection{replicasByNode: test.replicasByNode}
 		require.NoError(t, found.addPartition(partitionState{Partition: partition}, context.DeadlineExceeded))
-		require.Len(t, found.findings, test.expectedFindingCount, "%v", test.replicasByNode)
+		require.Len(t, found.problems, test.expectedProblemCount, "%v", test.replicasByNode)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestRestoreWithoutTheLogFindsATrimThatTheLostStoreAllowed(t *testing.T) {
 	}
 	_, err = finisher.FinishRestore(ctx, false)
 	require.ErrorIs(t, err, ErrIncompleteRestore)
-	require.ErrorContains(t, err, lostCommitsFinding)
+	require.ErrorContains(t, err, lostCommitsProblem)
 }
 
 func TestGuardedOperationEndsWithinTheTrimTimeout(t *testing.T) {

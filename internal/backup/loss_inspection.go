@@ -33,7 +33,7 @@ func (i *inspection) inspectLosses(recorded []clusterview.Loss) {
 		}
 	}
 	if slices.Sort(partitionIDs); len(partitionIDs) > 0 {
-		i.addFinding("the queue has lost records, or may have: partitions %v have an unacknowledged loss", slices.Compact(partitionIDs))
+		i.addProblem("the queue has lost records, or may have: partitions %v have an unacknowledged loss", slices.Compact(partitionIDs))
 	}
 }
 
@@ -60,7 +60,7 @@ func (f Finisher) inspectUncommittedPositions(ctx context.Context, found *inspec
 			_, err := f.Queue.GetBacklog(queueContext, r.Partition, position)
 			cancel()
 			if errors.Is(err, queue.ErrDiverged) {
-				found.addFinding("the queue has lost records that were not committed: partition %d does not continue offset %d", r.Partition, position.Offset)
+				found.addProblem("the queue has lost records that were not committed: partition %d does not continue offset %d", r.Partition, position.Offset)
 				break
 			}
 			if err != nil {
@@ -90,7 +90,7 @@ func (f Finisher) inspectPayloads(ctx context.Context, found *inspection, object
 		return err
 	}
 	if len(missing) > 0 {
-		found.addFinding("the bucket lacks %d payload objects that the queue's records name, such as %s", len(missing), slices.Min(missing))
+		found.addProblem("the bucket lacks %d payload objects that the queue's records name, such as %s", len(missing), slices.Min(missing))
 	}
 	return nil
 }

@@ -15,18 +15,18 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// requireLossyRestore asserts that the restore has expectedFinding, and is finished only if the loss is accepted.
-func requireLossyRestore(t *testing.T, finisher Finisher, expectedFinding string) {
+// requireLossyRestore asserts that the restore has expectedProblem, and is finished only if the loss is accepted.
+func requireLossyRestore(t *testing.T, finisher Finisher, expectedProblem string) {
 	t.Helper()
 	_, err := finisher.FinishRestore(t.Context(), false)
 	require.ErrorIs(t, err, ErrIncompleteRestore)
-	require.ErrorContains(t, err, expectedFinding)
+	require.ErrorContains(t, err, expectedProblem)
 	report, err := finisher.FinishRestore(t.Context(), true)
 	require.NoError(t, err)
 	require.False(t, report.IsLossless)
 }
 
-func TestRecordedLossIsAFinding(t *testing.T) {
+func TestRecordedLossIsAProblem(t *testing.T) {
 	t.Parallel()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	require.NoError(t, client.RecordLoss(t.Context(), clusterview.Loss{Partition: partition}))
@@ -35,7 +35,7 @@ func TestRecordedLossIsAFinding(t *testing.T) {
 	requireLossyRestore(t, newTestFinisher(client, records), "unacknowledged loss")
 }
 
-func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
+func TestLossOnAQueueDiskIsAProblemUntilItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
@@ -51,29 +51,29 @@ func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
 	}
 	const lossTime = 1_800_000_000_123_456_789
 	found := inspectDisk(lossTime, nil)
-	require.Len(t, found.findings, 1)
+	require.Len(t, found.problems, 1)
 	require.NoError(t, finisher.acceptLoss(ctx, found, 1))
 	require.NoError(t, client.Recovery.FinishRestore(ctx, false, nil))
 	_, err := client.AcknowledgeLosses(ctx)
 	require.NoError(t, err)
 	view, err := client.LoadView(ctx)
 	require.NoError(t, err)
-	require.Empty(t, inspectDisk(lossTime, view.Losses).findings)
-	require.Len(t, inspectDisk(lossTime+1, view.Losses).findings, 1)
+	require.Empty(t, inspectDisk(lossTime, view.Losses).problems)
+	require.Len(t, inspectDisk(lossTime+1, view.Losses).problems, 1)
 }
 
-func TestLossOfTheLastEndThatAControllerReadIsAFinding(t *testing.T) {
+func TestLossOfTheLastEndThatAControllerReadIsAProblem(t *testing.T) {
 	t.Parallel()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	leadership, err := client.Campaign(t.Context(), "catalog-0")
 	require.NoError(t, err)
 	state := fmt.Appendf(nil, `{"version": 1, "ends": {"%d": {"Offset": 3, "Checksum": 1}}}`, partition)
-	_, err = leadership.SwapRecord(t.Context(), metastore.Record{Name: "claim-expiry", Value: state})
+	_, err = leadership.SwapRecord(t.Context(), metastore.StateRecord{Name: "claim-expiry", Value: state})
 	require.NoError(t, err)
 	requireLossyRestore(t, newTestFinisher(client, records), "does not continue offset 3")
 }
 
-func TestMissingPayloadIsAFinding(t *testing.T) {
+func TestMissingPayloadIsAProblem(t *testing.T) {
 	t.Parallel()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	finisher := newTestFinisher(client, records)
@@ -97,7 +97,7 @@ func TestTrimmedRecordsWithoutACommitAreRecordedAsSkipped(t *testing.T) {
 	t.Parallel()
 	client, records, partition := startRestoredStore(t, clusterview.PartitionActive)
 	require.NoError(t, records.Trim(t.Context(), partition, records.ListRecords(partition)[0].Next))
-	requireLossyRestore(t, newTestFinisher(client, records), lostCommitsFinding)
+	requireLossyRestore(t, newTestFinisher(client, records), lostCommitsProblem)
 	view, err := client.LoadView(t.Context())
 	require.NoError(t, err)
 	require.True(t, view.IsRecordSkipped(partition, 0))

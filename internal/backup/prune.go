@@ -56,7 +56,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 			isObsolete = b.IsComplete || index < len(backups)-1 || b.Name == failedName
 		}
 		if isObsolete {
-			if _, err := leadership.SwapRecord(ctx, metastore.Record{Name: prunedRecordPrefix + b.Name}); err != nil {
+			if _, err := leadership.SwapRecord(ctx, metastore.StateRecord{Name: prunedRecordPrefix + b.Name}); err != nil {
 				return fmt.Errorf("mark backup %s as pruned: %w", b.Name, err)
 			}
 			prunedNames = append(prunedNames, b.Name)
@@ -120,7 +120,7 @@ func (s *Service) resolveExpiredAttempt(ctx context.Context, b recovery.Backup) 
 func pruneHistories(ctx context.Context, store *objstore.Store, location string, oldest history) error {
 	markers, err := listMarkersAt(ctx, store, location, oldest.storageID)
 	for _, marker := range markers {
-		if err == nil && marker.generation < oldest.generation && marker.logID != oldest.logID {
+		if err == nil && marker.restoreGeneration < oldest.restoreGeneration && marker.logID != oldest.logID {
 			if err = pruneLog(ctx, store, location, marker.logID, math.MaxInt64); err == nil {
 				err = store.Delete(ctx, marker.formatName(), location)
 			}

@@ -37,7 +37,7 @@ func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
 func TestHistoriesBeforeTheOldestBackupArePruned(t *testing.T) {
 	ctx := t.Context()
 	store, backends := objstoretest.NewStore(1)
-	oldest := history{storageID: "S", generation: 1, logID: "B"}
+	oldest := history{storageID: "S", restoreGeneration: 1, logID: "B"}
 	for _, h := range []history{{storageID: "S", logID: "A"}, oldest, {storageID: "OTHER", logID: "C"}} {
 		require.NoError(t, h.confirmAt(ctx, store, store.Locations()[0]))
 		_, err := store.Put(ctx, formatLogObjectName(h.logID, 1, 1), []byte{0})

@@ -19,13 +19,13 @@ type Replayer struct {
 	StopsAtGap bool
 }
 
-// FindLastGeneration returns the generation of the cluster's last finished restore.
-func (r Replayer) FindLastGeneration(ctx context.Context, storageID string) (generation int64, err error) {
+// FindLastRestoreGeneration returns the generation of the cluster's last finished restore.
+func (r Replayer) FindLastRestoreGeneration(ctx context.Context, storageID string) (restoreGeneration int64, err error) {
 	markers, err := listMarkers(ctx, r.Store, storageID, nil)
 	for _, marker := range markers {
-		generation = max(generation, marker.generation)
+		restoreGeneration = max(restoreGeneration, marker.restoreGeneration)
 	}
-	return generation, err
+	return restoreGeneration, err
 }
 
 // VisitOverlap calls visit for the logged changes at revisions that base has, but has not recorded as logged.

@@ -61,13 +61,13 @@ func (d RollbackDetector) findEvidence(ctx context.Context, storageID string, st
 	markers, err := listMarkers(ctx, d.Store, storageID, zones)
 	own := newHistory(storageID, status.StoreRevision, status.ID)
 	if index := slices.IndexFunc(markers, own.isFencedBy); index >= 0 {
-		return fmt.Sprintf("the store has generation %d and change log %q, but the cluster has continued as %s", own.generation, own.logID, markers[index].formatName()), nil
+		return fmt.Sprintf("the store has generation %d and change log %q, but the cluster has continued as %s", own.restoreGeneration, own.logID, markers[index].formatName()), nil
 	}
 	if err != nil || status.ID == "" {
 		return "", err
 	}
 	// A log that has not started must have no object in this generation.
-	objects, err := listLog(ctx, d.Store, status.ID, max(status.Revision, clusterview.GetGenerationStart(status.StoreRevision))+1, zones)
+	objects, err := listLog(ctx, d.Store, status.ID, max(status.Revision, clusterview.GetRestoreGenerationStart(status.StoreRevision))+1, zones)
 	if err != nil {
 		return "", err
 	}

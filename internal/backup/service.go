@@ -34,8 +34,8 @@ var syncProcedure = rpc.Procedure[syncRequest, syncResponse]("catalog/SyncChange
 type syncRequest struct {
 	// Interval is [Client.SyncInterval].
 	Interval time.Duration `cbor:"1,keyasint,omitempty"`
-	// Generation is the restore generation of the caller's view. A sync of another generation's store says nothing about the caller's.
-	Generation int64 `cbor:"2,keyasint,omitempty"`
+	// RestoreGeneration is the restore generation of the caller's view. A sync of another generation's store says nothing about the caller's.
+	RestoreGeneration int64 `cbor:"2,keyasint,omitempty"`
 }
 
 type syncResponse struct {
@@ -101,7 +101,7 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 		return 0
 	})
 	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*syncResponse, error) {
-		if request.Generation != clusterview.GetRestoreGeneration(s.Views.GetView().Revision) {
+		if request.RestoreGeneration != clusterview.GetRestoreGeneration(s.Views.GetView().Revision) {
 			return nil, metaapi.ErrNotController
 		}
 		return &syncResponse{IsLogged: s.BackupInterval > 0}, s.syncAtInterval(ctx, request.Interval)

@@ -26,7 +26,7 @@ func (z storeZones) areInOneZone(locations []string) bool {
 }
 
 // readStoreZones returns the stored zones, which are not nil, and their record.
-func readStoreZones(ctx context.Context, client *metastore.Client) (metastore.Record, storeZones, error) {
+func readStoreZones(ctx context.Context, client *metastore.Client) (metastore.StateRecord, storeZones, error) {
 	record, err := client.GetRecord(ctx, storeZonesRecordName)
 	stored := storeZones{}
 	if err == nil && record.Revision != 0 {

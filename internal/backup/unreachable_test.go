@@ -33,7 +33,7 @@ func TestListFailsIfUnreachableLocationsCanHaveEveryCopy(t *testing.T) {
 	})
 }
 
-func TestPayloadOnAnUnreachableLocationIsNoFinding(t *testing.T) {
+func TestPayloadOnAnUnreachableLocationIsNoProblem(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		store, backends := objstoretest.NewStore(3)
@@ -42,7 +42,7 @@ func TestPayloadOnAnUnreachableLocationIsNoFinding(t *testing.T) {
 		backends[1].SetHook(objstoretest.Freeze)
 		err := Finisher{Store: store}.inspectPayloads(t.Context(), found, map[payload.Object]struct{}{object: {}})
 		require.ErrorContains(t, err, "bring memory-1 back")
-		require.Empty(t, found.findings)
+		require.Empty(t, found.problems)
 	})
 }
 

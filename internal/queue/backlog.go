@@ -11,7 +11,7 @@ type Backlog struct {
 	Tail
 	// UsedPercent is the part of its budget that the leader's WAL takes. It is at least 100 if appends to a data partition get
 	// ErrFull, and for a claims partition if and only if the WALs of two members have reached their budget or the end of the disk.
-	// Unless it is full, a claims WAL counts the sparse segments from before its last start only by their retained bytes.
+	// Unless it is full, a claims WAL counts the sparse log files from before its last start only by their retained bytes.
 	UsedPercent int64
 	// BudgetBytes is the budget of the leader's WAL.
 	BudgetBytes int64

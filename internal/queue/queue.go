@@ -34,7 +34,7 @@ type Client interface {
 	// ErrOutcomeUnknown the record may be in the log; after any other error it is not.
 	Append(ctx context.Context, partition uint32, tenant string, payload []byte) (AppendResult, error)
 	// AppendPointer is Append for a small record that stands for data outside the queue. It returns ErrPointerRefused unless
-	// the partition's floor is from 1 to reference.Epoch, and its leader has budget for the referenced bytes.
+	// the partition's floor is from 1 to reference.PayloadEpoch, and its leader has budget for the referenced bytes.
 	AppendPointer(ctx context.Context, partition uint32, tenant string, payload []byte, reference Reference) (AppendResult, error)
 	// RaiseFloor makes the partition's floor at least floor. No pointer of a lower epoch follows the returned End.
 	RaiseFloor(ctx context.Context, partition uint32, floor uint64) (Status, error)
@@ -73,10 +73,10 @@ type Position struct {
 	Checksum uint64
 }
 
-// MixGeneration precedes each Advance, with the [ReadResult.Generation] of the record. The payload's checksum alone cannot tell two
+// MixLogGeneration precedes each Advance, with the [ReadResult.LogGeneration] of the record. The payload's checksum alone cannot tell two
 // histories apart: the CRC-32C of data that ends with its own CRC-32C is a constant. Generation 0 changes nothing.
-func (p Position) MixGeneration(generation uint64) Position {
-	return Position{Offset: p.Offset, Checksum: p.Checksum ^ generation}
+func (p Position) MixLogGeneration(logGeneration uint64) Position {
+	return Position{Offset: p.Offset, Checksum: p.Checksum ^ logGeneration}
 }
 
 // Advance returns the position after a record with this payload.
@@ -96,8 +96,8 @@ func (p Position) AdvanceByChecksum(payloadSize int, payloadChecksum uint32) Pos
 
 // Reference describes the data that a pointer stands for. It is zero for any other record.
 type Reference struct {
-	// Epoch is positive.
-	Epoch uint64
+	// PayloadEpoch is positive.
+	PayloadEpoch uint64
 	// Bytes counts toward backlogs and ReadRequest.MaxBytes as if it were part of the payload.
 	Bytes uint32
 }
@@ -167,11 +167,11 @@ type ReadResult struct {
 	Records []Record
 	// Next is the From of the following request.
 	Next Position
-	// Generation is shared by all Records, and GenerationEnd follows its last record so far. A partition starts a generation with
+	// LogGeneration is shared by all Records, and LogGenerationEnd follows its last record so far. A partition starts a generation with
 	// a random number whenever a majority of its members has restarted. So the records that it accepts after a rollback of their
 	// disks differ in generation from those that had the same offsets before.
-	Generation    uint64
-	GenerationEnd Position
+	LogGeneration    uint64
+	LogGenerationEnd Position
 	// Status is the state of the replica that answered. It is not linearizable.
 	Status Status
 }

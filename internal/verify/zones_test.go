@@ -18,7 +18,7 @@ func TestObjectInOneZoneIsUnderReplicated(t *testing.T) {
 	c := storagetest.Start(t)
 	stream := c.CreateTenant("acme", 0)
 	pack := c.Commit(c.NewFile(stream, 1))
-	pointer, err := payload.NewUploader(c.Objects).Upload(t.Context(), payload.Record{Tenant: stream.Tenant, Data: []byte("record"), ReadyAt: time.Now().Add(time.Hour)})
+	pointer, err := payload.NewUploader(c.Objects).Upload(t.Context(), payload.UploadRequest{Tenant: stream.Tenant, Data: []byte("record"), ReadyAt: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
 	_, err = c.Queue.Append(t.Context(), c.Partition.ID, "", pointer.Encode())
 	require.NoError(t, err)

@@ -104,11 +104,11 @@ func injectPartialPartition(h *harness, name string) (string, func()) {
 	return fmt.Sprint(dropped, " with ", strings.Join(peers, ",")), h.partitionNetwork([]string{name}, peers, directions[dropped])
 }
 
-func newDiskFault(prepare diskDamage) func(*harness, string) (string, func()) {
+func newDiskFault(prepare diskCorruption) func(*harness, string) (string, func()) {
 	return func(h *harness, name string) (string, func()) {
-		damage := prepare(h, name)
+		corrupt := prepare(h, name)
 		restart := h.killNodes(name)
-		damage()
+		corrupt()
 		return "", restart
 	}
 }

@@ -229,8 +229,8 @@ func (h *harness) killNodes(names ...string) (heal func()) {
 	}
 }
 
-// diskDamage prepares while a node runs, and returns the function that damages its disk while it is down.
-type diskDamage func(h *harness, name string) (damage func())
+// diskCorruption prepares while a node runs, and returns the function that corrupts its disk while it is down.
+type diskCorruption func(h *harness, name string) (corrupt func())
 
 func prepareEmptyDisk(h *harness, name string) func() {
 	return func() { require.NoError(h.t, os.RemoveAll(h.GetNode(name).DataDir)) }

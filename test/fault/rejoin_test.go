@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// gateObservationTime covers several elections, which a member that passed the gate too early would win.
-const gateObservationTime = 6 * time.Second
+// rejoinObservationTime covers several elections, which a member that passed the rejoin check too early would win.
+const rejoinObservationTime = 6 * time.Second
 
-// damageOneOfTheOnlyTwoCopies acknowledges writes on members 0 and 1 while member 2 is cut off. It then brings member 0
+// corruptOneOfTheOnlyTwoCopies acknowledges writes on members 0 and 1 while member 2 is cut off. It then brings member 0
 // back with a damaged disk while member 1 is down. It returns the function that starts member 1.
-func damageOneOfTheOnlyTwoCopies(h *harness, role string, prepare diskDamage) (restartIntactMember func()) {
+func corruptOneOfTheOnlyTwoCopies(h *harness, role string, prepare diskCorruption) (restartIntactMember func()) {
 	damaged, intact, lagging := role+"-0", role+"-1", role+"-2"
-	damage := prepare(h, damaged)
+	corrupt := prepare(h, damaged)
 	reconnect := h.partitionNetwork([]string{lagging}, h.listNames(""), allPackets)
 	restartWriters := func() {}
 	if role == "queue" {
@@ -28,11 +28,11 @@ func damageOneOfTheOnlyTwoCopies(h *harness, role string, prepare diskDamage) (r
 		h.waitUntilCommitted() // The queue is trimmed, so only the metastore refers to the requests.
 	}
 	restartIntactMember, restartDamaged := h.killNodes(intact), h.killNodes(damaged)
-	damage()
+	corrupt()
 	reconnect()
 	restartDamaged()
 	restartWriters()
-	time.Sleep(gateObservationTime)
+	time.Sleep(rejoinObservationTime)
 	return restartIntactMember
 }
 
@@ -42,8 +42,8 @@ func TestDamagedMemberWaitsForTheOnlyIntactOne(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			h := startHarness(t, options{})
 			h.startLoad()
-			for _, prepare := range []diskDamage{prepareEmptyDisk, prepareOldDisk, prepareFlippedBit} {
-				restartIntactMember := damageOneOfTheOnlyTwoCopies(h, role, prepare)
+			for _, prepare := range []diskCorruption{prepareEmptyDisk, prepareOldDisk, prepareFlippedBit} {
+				restartIntactMember := corruptOneOfTheOnlyTwoCopies(h, role, prepare)
 				ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 				require.Error(t, h.checkNode(ctx, role+"-0"), "the damaged member must not rejoin")
 				require.Error(t, h.checkQuorum(ctx, role), "the two other members must not form a majority")

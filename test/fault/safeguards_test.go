@@ -21,11 +21,11 @@ func TestCheckerReportsEachDisabledSafeguard(t *testing.T) {
 		{"fencing", "fencing", lost, func(h *harness) { pauseWriterUntilItsUploadIsDeleted(h, true) }},
 		{"offset comparison", "offset-comparison", duplicated, loseCommitReplies},
 		{"claims", "claims", duplicated, sendCopiesToSeveralPartitions},
-		{"queue rejoin gate", "rejoin-gate", lost, func(h *harness) { damageOneOfTheOnlyTwoCopies(h, "queue", prepareEmptyDisk) }},
-		{"metastore rejoin gate", "rejoin-gate", lost + "|" + duplicated, func(h *harness) {
+		{"queue rejoin check", "rejoin-gate", lost, func(h *harness) { corruptOneOfTheOnlyTwoCopies(h, "queue", prepareEmptyDisk) }},
+		{"metastore rejoin check", "rejoin-gate", lost + "|" + duplicated, func(h *harness) {
 			// A compaction of the lost entries, which the controller has seen, can commit their rows again and undo the loss.
 			h.killNodes(h.listNames("compactor")...)
-			damageOneOfTheOnlyTwoCopies(h, "metastore", func(h *harness, name string) func() {
+			corruptOneOfTheOnlyTwoCopies(h, "metastore", func(h *harness, name string) func() {
 				rollBack := prepareOldDisk(h, name)
 				return func() {
 					rollBack()

@@ -140,7 +140,7 @@ func (c *Clock) CreditDowntime(ctx context.Context, limit time.Duration) (maxCre
 func (c *Clock) updateLog(ctx context.Context, edit func(current Reading) clocklog.Log) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	records, err := clocklog.ReadRecords(ctx, c.store)
+	records, err := clocklog.ReadState(ctx, c.store)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ const oneDay = 24 * time.Hour
 // clockSimulation is the metastore, the index and the clocks that a Clock uses.
 type clockSimulation struct {
 	t              *testing.T
-	records        map[string]metastore.Record
+	records        map[string]metastore.StateRecord
 	clusterVersion int
 	snapshot       int64
 	// elapsed is the true time, and skew the error of every wall clock.
@@ -29,14 +29,14 @@ type clockSimulation struct {
 }
 
 func newClockSimulation(t *testing.T) *clockSimulation {
-	return &clockSimulation{t: t, records: map[string]metastore.Record{}, clusterVersion: 3}
+	return &clockSimulation{t: t, records: map[string]metastore.StateRecord{}, clusterVersion: 3}
 }
 
-func (s *clockSimulation) GetRecord(_ context.Context, name string) (metastore.Record, error) {
-	return metastore.Record{Name: name, Value: s.records[name].Value}, nil
+func (s *clockSimulation) GetRecord(_ context.Context, name string) (metastore.StateRecord, error) {
+	return metastore.StateRecord{Name: name, Value: s.records[name].Value}, nil
 }
 
-func (s *clockSimulation) SwapRecord(_ context.Context, record metastore.Record) (metastore.Record, error) {
+func (s *clockSimulation) SwapRecord(_ context.Context, record metastore.StateRecord) (metastore.StateRecord, error) {
 	s.records[record.Name] = record
 	return record, nil
 }
@@ -86,11 +86,11 @@ func (s *clockSimulation) commitAsReleasedController() {
 	}
 	s.snapshot++
 	value = binary.AppendVarint(binary.AppendVarint(value, s.snapshot-lastSums[0]), max(s.readWallTime().UnixMilli()-lastSums[1], 0))
-	s.records["clock-log"] = metastore.Record{Value: value}
+	s.records["clock-log"] = metastore.StateRecord{Value: value}
 }
 
 func (s *clockSimulation) saveTimeAsReleasedController() {
-	s.records["expiry-time"] = metastore.Record{Value: []byte(s.readWallTime().Add(-s.skew).Format(time.RFC3339Nano))}
+	s.records["expiry-time"] = metastore.StateRecord{Value: []byte(s.readWallTime().Add(-s.skew).Format(time.RFC3339Nano))}
 }
 
 func requireAge(t *testing.T, reading Reading, revision int64, expected time.Duration) {

@@ -74,7 +74,7 @@ func (d *Dispatcher) advanceReclaim() {
 			return true
 		}
 		current, exists := d.Entries.GetEntry(entry.Object)
-		return !exists || current.Removed.Count() != entry.Removed.Count() || entry.Held.Count() > 0
+		return !exists || current.Removed.Count() != entry.Removed.Count() || entry.SoftDeleted.Count() > 0
 	})
 	if job := d.policy.PlanReclaim(entries, max(d.reclaim.packCount, 1)); job != nil {
 		d.queue.add(job, d.Views.GetView())

@@ -32,7 +32,7 @@ func TestPacedMergeDoesNotDelayTheRestoreOfItsInput(t *testing.T) {
 	require.Len(t, d.queue.jobs, 1)
 
 	cluster.entry.Removed.Add(0)
-	cluster.entry.Held.Add(0)
+	cluster.entry.SoftDeleted.Add(0)
 	for range 2 {
 		d.planRepack(t.Context(), RepackRequest{Restored: map[string][]int{pack.Object: {0}}})
 		require.Len(t, d.queue.jobs, 1)

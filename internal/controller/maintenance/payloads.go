@@ -189,9 +189,9 @@ func (p *PayloadCollector) startPayloadCollection(ctx context.Context) (*payload
 func (p *PayloadCollector) listPayloads(ctx context.Context, location string, floor uint64) (listing *inventory, hasObjects bool) {
 	listing = &inventory{location: location}
 	isBelowFloor := func(name string) bool {
-		epoch, err := payload.ParseEpoch(name)
+		payloadEpoch, err := payload.ParsePayloadEpoch(name)
 		hasObjects = hasObjects || err == nil
-		return err == nil && epoch < floor
+		return err == nil && payloadEpoch < floor
 	}
 	listing.err = p.Objects.List(ctx, location, objstore.PayloadPrefix, func(info objstore.Info) error {
 		if isBelowFloor(info.Name) {

@@ -80,7 +80,7 @@ func (s *Scrubber) removeCorruptObject(ctx context.Context, name string) error {
 	return s.recordCorruptObjects(ctx, record, slices.DeleteFunc(strings.Fields(string(record.Value)), func(other string) bool { return other == name }))
 }
 
-func (s *Scrubber) recordCorruptObjects(ctx context.Context, record metastore.Record, names []string) error {
+func (s *Scrubber) recordCorruptObjects(ctx context.Context, record metastore.StateRecord, names []string) error {
 	record.Value = []byte(strings.Join(names, "\n"))
 	_, err := s.Store.SwapRecord(ctx, record)
 	s.reportCorruptObjects(names)

@@ -18,7 +18,7 @@ const (
 )
 
 // planActivation divides the new partitions that have a leader. One is omitted while a member has not joined it: after the loss of
-// one other disk, the gate could not tell that member from a second lost disk, and would halt the partition.
+// one other disk, the rejoin check could not tell that member from a second lost disk, and would halt the partition.
 func (c *controller) planActivation(ctx context.Context, view *clusterview.View, started []clusterview.Partition) (activated, discarded []clusterview.Partition) {
 	joinedCounts, previousTimes := c.countJoinedMembers(ctx, started), c.joinStartTimes
 	c.joinStartTimes = map[uint32]time.Time{}

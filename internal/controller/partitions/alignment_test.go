@@ -47,7 +47,7 @@ func TestSurveyRecordsTheLossOfClaimedRecordsOfAnIdlePartition(t *testing.T) {
 	f := newExpiryFixture(t)
 	rollBack := f.records.SavePartition(f.dataID)
 	f.appendRecord(f.dataID, []byte("lost"))
-	advance := metastore.Advance{Partition: f.dataID, Epoch: 1, Next: clusterview.Position(f.records.ListRecords(f.dataID)[0].Next)}
+	advance := metastore.Advance{Partition: f.dataID, OwnerEpoch: 1, Next: clusterview.Position(f.records.ListRecords(f.dataID)[0].Next)}
 	require.NoError(t, f.Partitions.RaiseClaimedPositions(t.Context(), []metastore.Advance{advance}))
 	require.Empty(t, f.surveyLosses())
 

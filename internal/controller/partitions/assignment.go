@@ -62,7 +62,7 @@ func planAssignment(view *clusterview.View, measured loads) (changed []clustervi
 			continue
 		}
 		totalLoad += getLoad(partition)
-		isStalled := isStallLocal && measured.partitions[partition.ID].stalledEpoch == partition.Epoch
+		isStalled := isStallLocal && measured.partitions[partition.ID].stalledOwnerEpoch == partition.OwnerEpoch
 		if owner := writersByName[partition.Owner]; owner != nil && !isStalled {
 			assign(owner, partition)
 		} else {

@@ -138,11 +138,11 @@ func ReadLastEnds(ctx context.Context, records metastore.RecordStore) (map[uint3
 	return state.Ends, err
 }
 
-func (c *controller) loadExpiryState(ctx context.Context) (expiryState, metastore.Record, error) {
+func (c *controller) loadExpiryState(ctx context.Context) (expiryState, metastore.StateRecord, error) {
 	return readExpiryState(ctx, c.Records)
 }
 
-func readExpiryState(ctx context.Context, records metastore.RecordStore) (state expiryState, record metastore.Record, err error) {
+func readExpiryState(ctx context.Context, records metastore.RecordStore) (state expiryState, record metastore.StateRecord, err error) {
 	if record, err = records.GetRecord(ctx, expiryRecordName); err != nil || record.Revision == 0 {
 		return expiryState{Version: expiryVersion}, record, err
 	}
@@ -153,7 +153,7 @@ func readExpiryState(ctx context.Context, records metastore.RecordStore) (state 
 }
 
 // storeExpiryState returns ErrConflict if record has changed since it was loaded.
-func (c *controller) storeExpiryState(ctx context.Context, state expiryState, record metastore.Record) (err error) {
+func (c *controller) storeExpiryState(ctx context.Context, state expiryState, record metastore.StateRecord) (err error) {
 	if record.Value, err = json.Marshal(state); err != nil {
 		return err
 	}

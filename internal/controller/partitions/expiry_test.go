@@ -41,10 +41,10 @@ func TestClaimsExpireAfterARollbackOfTheQueue(t *testing.T) {
 	require.NoError(t, c.trimExpiredClaims(ctx, view, &state))
 	require.NotNil(t, state.Pending, "a draining partition that can be committed is waited for")
 
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch, Next: clusterview.Position(lost), Generation: 1}}})
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, OwnerEpoch: data.OwnerEpoch, Next: clusterview.Position(lost), LogGeneration: 1}}})
 	require.NoError(t, err)
 	require.NoError(t, c.alignWithCommit(ctx, data, queue.Status{End: end}, clusterview.Position(lost)))
-	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, Epoch: data.Epoch + 1, Next: clusterview.Position(end)}}})
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: data.ID, OwnerEpoch: data.OwnerEpoch + 1, Next: clusterview.Position(end)}}})
 	require.NoError(t, err)
 	require.NoError(t, c.trimExpiredClaims(ctx, view, &state))
 	require.Nil(t, state.Pending)

@@ -26,12 +26,12 @@ type loads struct {
 
 type partitionLoad struct {
 	bytesPerSecond float64
-	// stalledEpoch is the epoch in which the partition is stalled, or 0.
-	stalledEpoch uint64
+	// stalledOwnerEpoch is the epoch in which the partition is stalled, or 0.
+	stalledOwnerEpoch uint64
 
-	epoch, endOffset, committedOffset uint64
-	meanRecordSize                    float64
-	lastProgress                      time.Time
+	ownerEpoch, endOffset, committedOffset uint64
+	meanRecordSize                         float64
+	lastProgress                           time.Time
 }
 
 // loadTracker turns successive surveys into loads. A published value is never modified.
@@ -57,7 +57,7 @@ func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.S
 		}
 		previous, isKnown := t.current.partitions[partition.ID]
 		load := previous
-		load.epoch, load.endOffset, load.committedOffset, load.stalledEpoch = partition.Epoch, status.End.Offset, committed[partition.ID].Offset, 0
+		load.ownerEpoch, load.endOffset, load.committedOffset, load.stalledOwnerEpoch = partition.OwnerEpoch, status.End.Offset, committed[partition.ID].Offset, 0
 		if recordCount := status.End.Offset - status.Trimmed.Offset; recordCount > 0 {
 			load.meanRecordSize = float64(status.BacklogBytes) / float64(recordCount)
 		}
@@ -65,10 +65,10 @@ func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.S
 			rate := float64(load.endOffset-previous.endOffset) * load.meanRecordSize / now.Sub(t.lastUpdate).Seconds()
 			load.bytesPerSecond += smoothing * (rate - load.bytesPerSecond)
 		}
-		if !isContinuous || load.epoch != previous.epoch || load.committedOffset != previous.committedOffset || load.committedOffset >= previous.endOffset {
+		if !isContinuous || load.ownerEpoch != previous.ownerEpoch || load.committedOffset != previous.committedOffset || load.committedOffset >= previous.endOffset {
 			load.lastProgress = now
 		} else if now.Sub(load.lastProgress) >= stallTimeout {
-			load.stalledEpoch, next.suspects[partition.Owner] = partition.Epoch, now
+			load.stalledOwnerEpoch, next.suspects[partition.Owner] = partition.OwnerEpoch, now
 		}
 		next.partitions[partition.ID] = load
 	}

@@ -40,7 +40,7 @@ func (m *model) converge(t *testing.T, measured loads) {
 		m.Partitions = slices.DeleteFunc(m.Partitions, func(p clusterview.Partition) bool { return p.State == clusterview.PartitionDraining })
 		for _, partition := range created {
 			m.NextPartitionID++
-			partition.ID, partition.State, partition.Epoch = m.NextPartitionID, clusterview.PartitionActive, 1
+			partition.ID, partition.State, partition.OwnerEpoch = m.NextPartitionID, clusterview.PartitionActive, 1
 			m.Partitions = append(m.Partitions, partition)
 		}
 	}

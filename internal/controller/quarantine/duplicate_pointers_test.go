@@ -32,7 +32,7 @@ func TestUnreadablePointerIsDroppedOnlyForAStoredWinner(t *testing.T) {
 	const withoutRequestID, retried, notRetried, withQuarantinedWinner = 0, 1, 2, 3
 	var files []storagetest.File
 	for offset := range uint64(4) {
-		pointer := payload.Pointer{Extent: payload.Extent{Object: payload.Object{Epoch: 1, Size: 1}, Size: 1}, Tenant: first.Tenant, RequestID: [16]byte{byte(offset)}}
+		pointer := payload.Pointer{Extent: payload.Extent{Object: payload.Object{PayloadEpoch: 1, Size: 1}, Size: 1}, Tenant: first.Tenant, RequestID: [16]byte{byte(offset)}}
 		files = append(files, storagetest.File{
 			Stream: first, Data: []byte("unreadable pack"), Reason: pointer.NewUnreadableError().Error(), IsQuarantined: true, QueueOffset: offset,
 		})

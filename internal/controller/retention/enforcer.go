@@ -1,5 +1,5 @@
 // Package retention removes expired segments and those of deleted tenants from the entries. The segments that a lowered
-// retention expires are first soft-deleted ([packmeta.Entry.Held]), so that raising it restores them. The package changes only
+// retention expires are first soft-deleted ([packmeta.Entry.SoftDeleted]), so that raising it restores them. The package changes only
 // metadata: compaction rewrites the packs, and maintenance deletes the objects.
 package retention
 

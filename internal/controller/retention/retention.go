@@ -106,7 +106,7 @@ type entryExpiry struct {
 // planEntry compares the items of entry with the policy. A quarantined record is destroyed when a segment of the same commit would be.
 func (p *expiryPolicy) planEntry(entry packmeta.Entry) (plan entryExpiry) {
 	for item := range entry.StoredSegments {
-		switch state, isSoftDeleted := p.chooseState(entry, item), entry.Held.Contains(item); {
+		switch state, isSoftDeleted := p.chooseState(entry, item), entry.SoftDeleted.Contains(item); {
 		case state == stateDestroyed:
 			plan.destroy = append(plan.destroy, item)
 		case state == stateSoftDeleted && !isSoftDeleted:
@@ -144,7 +144,7 @@ func (p *expiryPolicy) isRecordDestroyed(entry packmeta.Entry, owner tenant.Ref)
 // shouldRepack reports whether a pack has overdue bytes, or is final and mostly removed segments. The writers' packs are
 // replaced within minutes anyway, and a pack with a soft-deleted segment cannot be freed.
 func (p *expiryPolicy) shouldRepack(entry packmeta.Entry) bool {
-	if entry.Tier == packmeta.TierWriter || entry.Removed == nil || entry.Held != nil {
+	if entry.Tier == packmeta.TierWriter || entry.Removed == nil || entry.SoftDeleted != nil {
 		return false
 	}
 	removedSize := int64(0)
@@ -159,7 +159,7 @@ func (p *expiryPolicy) shouldRepack(entry packmeta.Entry) bool {
 // hasOverdueBytes reports whether entry has a removed segment whose tenant is deleted, or which expired over maxExpiredAge ago.
 func (p *expiryPolicy) hasOverdueBytes(entry packmeta.Entry) bool {
 	for item := range entry.Segments {
-		if !entry.Removed.Contains(item) || entry.Held.Contains(item) {
+		if !entry.Removed.Contains(item) || entry.SoftDeleted.Contains(item) {
 			continue
 		}
 		segment := &entry.Segments[item]
@@ -173,11 +173,11 @@ func (p *expiryPolicy) hasOverdueBytes(entry packmeta.Entry) bool {
 
 // listPinningItems returns the soft-deleted items of entry if they keep overdue bytes from being freed.
 func (p *expiryPolicy) listPinningItems(entry packmeta.Entry) (items []int) {
-	if entry.Held == nil || !p.hasOverdueBytes(entry) {
+	if entry.SoftDeleted == nil || !p.hasOverdueBytes(entry) {
 		return nil
 	}
 	for item := range entry.Segments {
-		if entry.Held.Contains(item) {
+		if entry.SoftDeleted.Contains(item) {
 			items = append(items, item)
 		}
 	}
@@ -209,7 +209,7 @@ func (e *Enforcer) ApplyRetention(ctx context.Context) error {
 			request.Restored[entry.Object] = plan.restore
 		}
 		for item, segment := range entry.StoredSegments {
-			if entry.Held.Contains(item) || len(plan.softDelete) > 0 && policy.chooseState(entry, item) == stateSoftDeleted {
+			if entry.SoftDeleted.Contains(item) || len(plan.softDelete) > 0 && policy.chooseState(entry, item) == stateSoftDeleted {
 				softDeletedRowCounts[segment.Tenant.ID] += segment.RowCount
 			}
 		}

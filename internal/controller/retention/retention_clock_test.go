@@ -19,7 +19,7 @@ func TestNoSoftDeletedFileIsRestoredBeforeTheFirstClockReading(t *testing.T) {
 	}
 	entry := packmeta.Entry{Pack: &packmeta.Pack{Segments: []packmeta.Segment{{Tenant: owner.Ref(), OldestRevision: 5, NewestRevision: 5}}}}
 	entry.Removed.Add(0)
-	entry.Held.Add(0)
+	entry.SoftDeleted.Add(0)
 	require.Empty(t, policy.planEntry(entry).restore)
 
 	policy.time.Now.ClusterTime = time.Now()

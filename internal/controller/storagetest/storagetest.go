@@ -219,7 +219,7 @@ func (c *Cluster) Commit(files ...File) *packmeta.Pack {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	advance := metastore.Advance{Partition: c.Partition.ID, Epoch: c.Partition.Epoch, Previous: c.position, Next: c.readNextPositionLocked()}
+	advance := metastore.Advance{Partition: c.Partition.ID, OwnerEpoch: c.Partition.OwnerEpoch, Previous: c.position, Next: c.readNextPositionLocked()}
 	_, err = c.Metastore.CommitPack(ctx, metastore.Commit{Lease: lease, Pack: pack, Advances: []metastore.Advance{advance}})
 	require.NoError(c.t, err)
 	c.position = advance.Next

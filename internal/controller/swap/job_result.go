@@ -47,12 +47,12 @@ func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclien
 				missingRowCounts[segment.Stream()] -= segment.RowCount
 				if isOutputSoftDeleted[segment.Stream()] {
 					added.Removed.Add(item)
-					added.Held.Add(item)
+					added.SoftDeleted.Add(item)
 					added.isTrimmed = true
 				}
 			}
 		}
-		if added.Removed.Count() < pack.ItemCount() || added.Held != nil {
+		if added.Removed.Count() < pack.ItemCount() || added.SoftDeleted != nil {
 			b.staged[pack.Object] = added
 		}
 	}
@@ -75,7 +75,7 @@ func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[packmeta.Str
 		for _, input := range merge.Inputs {
 			entry := entries[input.Pack]
 			isLive := entry.Pack != nil && !entry.Removed.Contains(input.Item)
-			if merge.IsRestore && !entry.Held.Contains(input.Item) || !merge.IsRestore && !isLive {
+			if merge.IsRestore && !entry.SoftDeleted.Contains(input.Item) || !merge.IsRestore && !isLive {
 				isOutdated[merge.Stream] = true
 			}
 		}

@@ -126,7 +126,7 @@ type Builder struct {
 	staged  map[string]*stagedEntry
 	// itemCount is the number of items in the existing entries that are staged.
 	itemCount int
-	// restoresRows is [packmeta.Swap.ReturnsHeldRows].
+	// restoresRows is [packmeta.Swap.RestoresSoftDeletedRows].
 	restoresRows bool
 }
 
@@ -140,7 +140,7 @@ func (b *Builder) GetEntry(object string) (packmeta.Entry, bool) {
 
 func (b *Builder) stage(entry packmeta.Entry) *stagedEntry {
 	if b.staged[entry.Object] == nil {
-		entry.Removed, entry.Held = slices.Clone(entry.Removed), slices.Clone(entry.Held)
+		entry.Removed, entry.SoftDeleted = slices.Clone(entry.Removed), slices.Clone(entry.SoftDeleted)
 		b.staged[entry.Object] = &stagedEntry{Entry: entry}
 		b.itemCount += entry.ItemCount()
 	}
@@ -167,18 +167,18 @@ func (b *Builder) RemoveItem(object string, item int) bool {
 // SoftDeleteItem removes a live item, but keeps its bytes.
 func (b *Builder) SoftDeleteItem(object string, item int) {
 	if b.RemoveItem(object, item) {
-		b.staged[object].Held.Add(item)
+		b.staged[object].SoftDeleted.Add(item)
 	}
 }
 
 // PurgeItem frees the bytes of a soft-deleted item. It reports whether the item was soft-deleted.
 func (b *Builder) PurgeItem(object string, item int) bool {
 	entry, _ := b.GetEntry(object)
-	if !entry.Held.Contains(item) {
+	if !entry.SoftDeleted.Contains(item) {
 		return false
 	}
 	staged := b.stage(entry)
-	staged.Held.Delete(item)
+	staged.SoftDeleted.Delete(item)
 	staged.isTrimmed = true
 	return true
 }
@@ -197,11 +197,11 @@ func (b *Builder) UpdatePack(object string, update func(*packmeta.Pack)) {
 }
 
 func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
-	swap := &packmeta.Swap{BaseRevision: baseRevision, ReturnsHeldRows: b.restoresRows, Trim: map[string]packmeta.ItemSet{}, Held: map[string]packmeta.ItemSet{}}
+	swap := &packmeta.Swap{BaseRevision: baseRevision, RestoresSoftDeletedRows: b.restoresRows, Trim: map[string]packmeta.ItemSet{}, SoftDeleted: map[string]packmeta.ItemSet{}}
 	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
 		staged := b.staged[object]
 		switch {
-		case staged.Removed.Count() == staged.ItemCount() && staged.Held.Count() == 0:
+		case staged.Removed.Count() == staged.ItemCount() && staged.SoftDeleted.Count() == 0:
 			swap.Delete = append(swap.Delete, staged.ConvertToReplaced())
 			continue
 		case staged.isAdded:
@@ -210,7 +210,7 @@ func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
 			swap.Update = append(swap.Update, staged.Pack)
 		}
 		if staged.isTrimmed {
-			swap.Trim[object], swap.Held[object] = staged.Removed, staged.Held
+			swap.Trim[object], swap.SoftDeleted[object] = staged.Removed, staged.SoftDeleted
 		}
 	}
 	return swap

@@ -22,7 +22,7 @@ func (a *API) reportStorage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	records, err := clocklog.ReadRecords(r.Context(), a.Records)
+	records, err := clocklog.ReadState(r.Context(), a.Records)
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,8 @@ const (
 	bulkExitTime  = time.Minute
 	// minBulkRecordBytes is several times the size of a pointer with its framing. A smaller record saves too little.
 	minBulkRecordBytes = 1 << 10
-	// maxEpochUploadTime is several times the length of an epoch at the default --sweep-interval.
-	maxEpochUploadTime = 2 * time.Minute
+	// maxPayloadEpochUploadTime is several times the length of an epoch at the default --sweep-interval.
+	maxPayloadEpochUploadTime = 2 * time.Minute
 )
 
 // BulkConfig holds the flags of the bulk path.
@@ -49,7 +49,7 @@ type bulkPath struct {
 	uploader *payload.Uploader
 	// isStoreRegional is set once every endpoint has answered without a zone.
 	isStoreRegional, isQueueZoned atomic.Bool
-	epochLimiter                  epochLimiter
+	payloadEpochLimiter           payloadEpochLimiter
 
 	pointerCount, lateCount, bypassedCount, refusedCount prometheus.Counter
 }
@@ -100,26 +100,26 @@ func (r *rateSwitch) addRequest(now time.Duration, byteCount int, bytesPerSecond
 	return r.isAbove
 }
 
-// epochLimiter stops uploads once they have used one epoch for maxEpochUploadTime. An epoch ends with each deletion of payloads,
+// payloadEpochLimiter stops uploads once they have used one epoch for maxPayloadEpochUploadTime. An epoch ends with each deletion of payloads,
 // so this bounds the space that they take while a backlog or an outage prevents deletions. Times are uptimes.
-type epochLimiter struct {
+type payloadEpochLimiter struct {
 	mutex                       sync.Mutex
-	epoch                       uint64
+	payloadEpoch                uint64
 	firstUploadAt, lastUploadAt time.Duration
 }
 
-// canUpload is true again maxEpochUploadTime after the last upload, because the controller ends no epoch while it finds no payload.
-func (l *epochLimiter) canUpload(epoch uint64, now time.Duration) bool {
+// canUpload is true again maxPayloadEpochUploadTime after the last upload, because the controller ends no epoch while it finds no payload.
+func (l *payloadEpochLimiter) canUpload(payloadEpoch uint64, now time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return epoch != l.epoch || now-l.firstUploadAt < maxEpochUploadTime || now-l.lastUploadAt >= maxEpochUploadTime
+	return payloadEpoch != l.payloadEpoch || now-l.firstUploadAt < maxPayloadEpochUploadTime || now-l.lastUploadAt >= maxPayloadEpochUploadTime
 }
 
-func (l *epochLimiter) recordUpload(epoch uint64, now time.Duration) {
+func (l *payloadEpochLimiter) recordUpload(payloadEpoch uint64, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.lastUploadAt = now; epoch != l.epoch {
-		l.epoch, l.firstUploadAt = epoch, now
+	if l.lastUploadAt = now; payloadEpoch != l.payloadEpoch {
+		l.payloadEpoch, l.firstUploadAt = payloadEpoch, now
 	}
 }
 
@@ -146,16 +146,16 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 	if len(route.GetPartitions()) == 0 || !a.isBulk(request, len(record)) {
 		return nil
 	}
-	epoch := a.Views.GetView().PayloadEpochs.GetCurrent()
-	if !a.bulk.epochLimiter.canUpload(epoch, request.admittedAt) || !a.bulk.uploader.ShouldUpload() {
+	payloadEpoch := a.Views.GetView().PayloadEpochs.GetCurrent()
+	if !a.bulk.payloadEpochLimiter.canUpload(payloadEpoch, request.admittedAt) || !a.bulk.uploader.ShouldUpload() {
 		a.bulk.bypassedCount.Inc()
 		return nil
 	}
 	// The wait for an upload takes no capacity but memory, and is no queueing delay.
 	a.releasePermit(request)
 	startedAt := clock.GetUptime()
-	pointer, err := a.bulk.uploader.Upload(ctx, payload.Record{
-		Data: record, Tenant: request.owner.Ref(), RequestID: batch.GetRequestID(record), Epoch: epoch, Partition: route.GetPartitions()[0],
+	pointer, err := a.bulk.uploader.Upload(ctx, payload.UploadRequest{
+		Data: record, Tenant: request.owner.Ref(), RequestID: batch.GetRequestID(record), PayloadEpoch: payloadEpoch, Partition: route.GetPartitions()[0],
 		ReadyAt: clock.ConvertUptime(request.admittedAt - request.admissionWait + request.decodeTime),
 	})
 	request.uploadWait = clock.GetUptime() - startedAt
@@ -163,7 +163,7 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 		a.bulk.lateCount.Inc()
 		return nil
 	}
-	a.bulk.epochLimiter.recordUpload(epoch, request.admittedAt)
+	a.bulk.payloadEpochLimiter.recordUpload(payloadEpoch, request.admittedAt)
 	return pointer
 }
 

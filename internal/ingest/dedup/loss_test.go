@@ -67,8 +67,8 @@ func (f *lossFixture) appendCopy(partition uint32) dedupclient.Location {
 func (f *lossFixture) prepareCopy(location dedupclient.Location) (context.Context, error) {
 	partition, _ := f.clientViews.GetView().GetPartition(location.Partition)
 	next := clusterview.Position(f.records.ListRecords(partition.ID)[location.Offset].Next)
-	ctx := dedupclient.WithEpochs(f.t.Context(), map[uint32]uint64{partition.ID: partition.Epoch})
-	return ctx, dedupclient.PrepareClaims(ctx, f.store, f.records, []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: next}})
+	ctx := dedupclient.WithOwnerEpochs(f.t.Context(), map[uint32]uint64{partition.ID: partition.OwnerEpoch})
+	return ctx, dedupclient.PrepareClaims(ctx, f.store, f.records, []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: next}})
 }
 
 func buildClaims(location dedupclient.Location) []dedupclient.Claim {

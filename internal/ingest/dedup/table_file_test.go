@@ -68,7 +68,7 @@ func (l *countingLog) checkRestart(t *testing.T, directory string, partition uin
 }
 
 func TestRestartReadsOnlyWhatItsTableFilesLack(t *testing.T) {
-	for name, damage := range map[string]func(contents []byte) []byte{
+	for name, corrupt := range map[string]func(contents []byte) []byte{
 		"intact":       nil,
 		"truncated":    func(contents []byte) []byte { return contents[:len(contents)/2] },
 		"flipped tag":  func(contents []byte) []byte { contents[len(contents)*97/100] ^= 1; return contents },
@@ -80,10 +80,10 @@ func TestRestartReadsOnlyWhatItsTableFilesLack(t *testing.T) {
 				require.EqualValues(t, savedClaimCount, log.checkRestart(t, directory, 7))
 				paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 				require.Greater(t, len(paths), 1)
-				if damage != nil {
+				if corrupt != nil {
 					contents, err := os.ReadFile(paths[0])
 					require.NoError(t, err)
-					require.NoError(t, os.WriteFile(paths[0], damage(contents), 0o600))
+					require.NoError(t, os.WriteFile(paths[0], corrupt(contents), 0o600))
 					log.checkRestart(t, directory, 7)
 				}
 				require.Less(t, log.checkRestart(t, directory, 7), int64(savedClaimCount*2/3))

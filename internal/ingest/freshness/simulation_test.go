@@ -33,7 +33,7 @@ type model struct {
 	visibleEvents                  map[int]bool
 	revision                       int64
 	beforeRead                     func()
-	// mutex serializes the concurrent reads of a cut.
+	// mutex serializes the concurrent reads of a watermark.
 	mutex sync.Mutex
 }
 
@@ -121,8 +121,8 @@ func (m *model) GetBacklog(_ context.Context, partition uint32, _ queue.Position
 	return backlog, nil
 }
 
-// TestCompleteCutHasEveryAcknowledgedEvent interleaves cuts with hedges, regrouped retries, trims and replaced partitions.
-func TestCompleteCutHasEveryAcknowledgedEvent(t *testing.T) {
+// TestCompleteWatermarkHasEveryAcknowledgedEvent interleaves watermarks with hedges, regrouped retries, trims and replaced partitions.
+func TestCompleteWatermarkHasEveryAcknowledgedEvent(t *testing.T) {
 	tenantIDs, checkedCount := []string{"a", "b"}, 0
 	for seed := range uint64(1500) {
 		random, m := rand.New(rand.NewPCG(seed, 1)), newModel(4)
@@ -155,15 +155,15 @@ func TestCompleteCutHasEveryAcknowledgedEvent(t *testing.T) {
 				runStep()
 			}
 		}
-		var cuts history
-		acknowledgedCounts := map[*cut]int{}
+		var watermarks history
+		acknowledgedCounts := map[*watermark]int{}
 		for range 25 {
 			count := len(acknowledged)
-			taken, err := m.getSources().takeCut(t.Context())
+			taken, err := m.getSources().takeWatermark(t.Context())
 			require.NoError(t, err)
-			cuts, acknowledgedCounts[taken] = cuts.addCut(taken), count
+			watermarks, acknowledgedCounts[taken] = watermarks.addWatermark(taken), count
 			for _, tenantID := range tenantIDs {
-				covered := acknowledged[:acknowledgedCounts[cuts.findCompleteCut(newTenantSelector(tenantID))]]
+				covered := acknowledged[:acknowledgedCounts[watermarks.findCompleteWatermark(newTenantSelector(tenantID))]]
 				checkedCount += len(covered)
 				require.False(t, slices.ContainsFunc(covered, func(r modelRecord) bool { return r.tenantID == tenantID && !m.visibleEvents[r.eventID] }), "seed %d", seed)
 			}

@@ -15,14 +15,14 @@ func (m *model) newTracker() *Tracker {
 	return NewTracker(m.getSources(), func(context.Context) (int64, error) { return m.revision, nil })
 }
 
-func TestCutWaitsForTheWinnersOfBothClaims(t *testing.T) {
+func TestWatermarkWaitsForTheWinnersOfBothClaims(t *testing.T) {
 	m := newModel(3)
-	var cuts history
+	var watermarks history
 	isComplete := func() bool {
-		taken, err := m.getSources().takeCut(t.Context())
+		taken, err := m.getSources().takeWatermark(t.Context())
 		require.NoError(t, err)
-		cuts = cuts.addCut(taken)
-		return cuts.findCompleteCut(selectAllTenants) != nil
+		watermarks = watermarks.addWatermark(taken)
+		return watermarks.findCompleteWatermark(selectAllTenants) != nil
 	}
 	m.appendRecord(0, modelRecord{requestID: 1})
 	require.False(t, isComplete())
@@ -46,15 +46,15 @@ func TestLagFollowsOnlyTheTenantsOwnBacklog(t *testing.T) {
 		tracker := m.newTracker()
 		_, isKnown := tracker.GetLag("stalled", m.revision)
 		require.False(t, isKnown)
-		tracker.recordCut(t.Context())
+		tracker.recordWatermark(t.Context())
 		for range 1000 {
-			time.Sleep(cutInterval)
-			tracker.recordCut(t.Context())
+			time.Sleep(watermarkInterval)
+			tracker.recordWatermark(t.Context())
 		}
 		m.appendRecord(0, modelRecord{tenantID: "stalled"})
 		for start := time.Now(); time.Since(start) < time.Hour; {
-			time.Sleep(cutInterval)
-			tracker.recordCut(t.Context())
+			time.Sleep(watermarkInterval)
+			tracker.recordWatermark(t.Context())
 			lag, _ := tracker.GetLag("stalled", m.revision)
 			require.GreaterOrEqual(t, lag, time.Since(start))
 			require.LessOrEqual(t, lag, time.Since(start)*5/4)
@@ -62,11 +62,11 @@ func TestLagFollowsOnlyTheTenantsOwnBacklog(t *testing.T) {
 			require.True(t, isKnown)
 			require.Zero(t, lag)
 		}
-		require.Len(t, tracker.state.Load().history, maxCutCount)
+		require.Len(t, tracker.state.Load().history, maxWatermarkCount)
 
 		m.readAndClaim(0)
 		m.commitRecords(0)
-		tracker.recordCut(t.Context())
+		tracker.recordWatermark(t.Context())
 		lag, _ := tracker.GetLag("stalled", m.revision)
 		require.Zero(t, lag)
 		lag, _ = tracker.GetLag("stalled", m.revision-1)

@@ -212,7 +212,7 @@ func (op *operation) appendTo(index int) {
 }
 
 func (op *operation) sendCopy(partition uint32) (queue.AppendResult, error) {
-	if op.reference.Epoch != 0 {
+	if op.reference.PayloadEpoch != 0 {
 		return op.appender.queue.AppendPointer(op.ctx, partition, op.tenantID, op.payload, op.reference)
 	}
 	return op.appender.queue.Append(op.ctx, partition, op.tenantID, op.payload)

@@ -27,7 +27,7 @@ func TestResolverReturnsABacklogInPrefixesBeforeThePartitionStalls(t *testing.T)
 		var expected, actual []string
 		for index := range recordCount {
 			expected = append(expected, fmt.Sprint("record ", index))
-			pointer, err := uploader.Upload(t.Context(), Record{Data: []byte(expected[index]), Epoch: 1, ReadyAt: time.Now()})
+			pointer, err := uploader.Upload(t.Context(), UploadRequest{Data: []byte(expected[index]), PayloadEpoch: 1, ReadyAt: time.Now()})
 			require.NoError(t, err)
 			_, err = records.AppendPointer(t.Context(), 0, "", pointer.Encode(), pointer.GetReference())
 			require.NoError(t, err)

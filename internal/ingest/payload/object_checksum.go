@@ -16,8 +16,8 @@ const (
 )
 
 // NewObject returns a new identity for contents. Its name has their checksum, so a repair can check a copy without the pointers.
-func NewObject(epoch uint64, contents []byte) Object {
-	object := Object{Epoch: epoch, Size: uint32(len(contents))}
+func NewObject(payloadEpoch uint64, contents []byte) Object {
+	object := Object{PayloadEpoch: payloadEpoch, Size: uint32(len(contents))}
 	_, _ = rand.Read(object.ID[:contentsChecksumOffset]) // It never fails.
 	binary.LittleEndian.PutUint32(object.ID[contentsChecksumOffset:], crc32c.Checksum(contents))
 	binary.LittleEndian.PutUint32(object.ID[idChecksumOffset:], crc32c.Checksum(object.ID[:idChecksumOffset]))

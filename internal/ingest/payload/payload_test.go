@@ -25,14 +25,14 @@ import (
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden fixture")
 
-func TestPointerMatchesGoldenFixtureAndDetectsDamage(t *testing.T) {
+func TestPointerMatchesGoldenFixtureAndDetectsCorruption(t *testing.T) {
 	checkPointerFixture(t, "testdata/pointer-v1", [16]byte{})
 	checkPointerFixture(t, "testdata/pointer-v2", [16]byte{0xcd, 15: 2})
 }
 
 func checkPointerFixture(t *testing.T, path string, requestID [16]byte) {
 	pointer := &Pointer{
-		Extent: Extent{Object: Object{ID: [16]byte{0xab, 15: 1}, Epoch: 300, Size: 70_000}, Locations: []string{"a", "b"}, Offset: 1000, Size: 12_000},
+		Extent: Extent{Object: Object{ID: [16]byte{0xab, 15: 1}, PayloadEpoch: 300, Size: 70_000}, Locations: []string{"a", "b"}, Offset: 1000, Size: 12_000},
 		Tenant: tenant.Ref{ID: "acme", Incarnation: 7}, Hash: 1 << 63, UploadTime: 1_800_000_000_000, RequestID: requestID,
 	}
 	if *shouldUpdate {
@@ -43,9 +43,9 @@ func checkPointerFixture(t *testing.T, path string, requestID [16]byte) {
 	require.Equal(t, golden, pointer.Encode())
 	require.Equal(t, pointer, DecodePointer(golden))
 	require.Equal(t, "payloads/ab000000000000000000000000000001-300", pointer.Object.FormatName())
-	epoch, err := ParseEpoch(pointer.Object.FormatName())
+	payloadEpoch, err := ParsePayloadEpoch(pointer.Object.FormatName())
 	require.NoError(t, err)
-	require.EqualValues(t, 300, epoch)
+	require.EqualValues(t, 300, payloadEpoch)
 	for index := range golden {
 		damaged := bytes.Clone(golden)
 		damaged[index] ^= 1
@@ -65,7 +65,7 @@ func uploadRecords(t *testing.T, store *objstore.Store, sizes ...int) []*Pointer
 		for index, size := range sizes {
 			group.Go(func() {
 				var err error
-				pointers[index], err = uploader.Upload(t.Context(), Record{Data: generateRecord(index, size), Epoch: 1, Partition: uint32(index % 2), ReadyAt: time.Now()})
+				pointers[index], err = uploader.Upload(t.Context(), UploadRequest{Data: generateRecord(index, size), PayloadEpoch: 1, Partition: uint32(index % 2), ReadyAt: time.Now()})
 				assert.NoError(t, err)
 			})
 		}
@@ -95,7 +95,7 @@ func TestUploaderFallsBackInTimeAndProbesAFrozenStore(t *testing.T) {
 		store, backends := objstoretest.NewStore(1)
 		uploader := NewUploader(store)
 		upload := func() error {
-			_, err := uploader.Upload(t.Context(), Record{Data: []byte("record"), Epoch: 1, ReadyAt: time.Now()})
+			_, err := uploader.Upload(t.Context(), UploadRequest{Data: []byte("record"), PayloadEpoch: 1, ReadyAt: time.Now()})
 			return err
 		}
 		backends[0].SetHook(objstoretest.Freeze)

@@ -37,20 +37,20 @@ var ErrUnreadable = errors.New("no copy of the payload is intact")
 
 // Object identifies a concatenation of records in the object store.
 type Object struct {
-	ID    [16]byte
-	Epoch uint64
-	Size  uint32
+	ID           [16]byte
+	PayloadEpoch uint64 `cbor:"Epoch"`
+	Size         uint32
 }
 
 // FormatName returns the object's name. The random part is first, so that a store can partition the requests by prefix.
 func (o Object) FormatName() string {
-	return fmt.Sprintf("%s%x-%d", objstore.PayloadPrefix, o.ID, o.Epoch)
+	return fmt.Sprintf("%s%x-%d", objstore.PayloadPrefix, o.ID, o.PayloadEpoch)
 }
 
-// ParseEpoch returns the epoch in the name of an object.
-func ParseEpoch(name string) (uint64, error) {
-	_, epoch, _ := strings.Cut(name, "-")
-	return strconv.ParseUint(epoch, 10, 64)
+// ParsePayloadEpoch returns the epoch in the name of an object.
+func ParsePayloadEpoch(name string) (uint64, error) {
+	_, payloadEpoch, _ := strings.Cut(name, "-")
+	return strconv.ParseUint(payloadEpoch, 10, 64)
 }
 
 // Extent locates one record.
@@ -83,7 +83,7 @@ type Pointer struct {
 
 // GetReference returns the argument with which the pointer is appended.
 func (p *Pointer) GetReference() queue.Reference {
-	return queue.Reference{Epoch: p.Object.Epoch, Bytes: p.Size}
+	return queue.Reference{PayloadEpoch: p.Object.PayloadEpoch, Bytes: p.Size}
 }
 
 // NewUnreadableError returns an [ErrUnreadable] that names the pointer's request and object. Its text is the reason of the quarantined
@@ -109,7 +109,7 @@ func (p *Pointer) matchesRecord(record []byte) bool {
 func (p *Pointer) Encode() []byte {
 	const typicalSize = 128
 	encoded := wire.AppendBytes(append(make([]byte, 0, typicalSize), pointerVersion), p.Object.ID[:])
-	encoded = wire.AppendUints(encoded, p.Object.Epoch, uint64(p.Object.Size), uint64(p.Offset), uint64(p.Size), p.Hash, uint64(p.UploadTime))
+	encoded = wire.AppendUints(encoded, p.Object.PayloadEpoch, uint64(p.Object.Size), uint64(p.Offset), uint64(p.Size), p.Hash, uint64(p.UploadTime))
 	encoded = wire.AppendUints(wire.AppendBytes(encoded, p.Tenant.ID), p.Tenant.Incarnation, uint64(len(p.Locations)))
 	for _, location := range p.Locations {
 		encoded = wire.AppendBytes(encoded, location)
@@ -135,7 +135,7 @@ func DecodePointer(encoded []byte) *Pointer {
 	}
 	p, d := new(Pointer), wire.NewDecoder(content[1:])
 	copy(p.Object.ID[:], d.ReadBytes())
-	p.Object.Epoch, p.Object.Size, p.Offset, p.Size = d.ReadUint(), d.ReadUint32(), d.ReadUint32(), d.ReadUint32()
+	p.Object.PayloadEpoch, p.Object.Size, p.Offset, p.Size = d.ReadUint(), d.ReadUint32(), d.ReadUint32(), d.ReadUint32()
 	p.Hash, p.UploadTime, p.Tenant = d.ReadUint(), int64(d.ReadUint()), tenant.Ref{ID: string(d.ReadBytes()), Incarnation: d.ReadUint()}
 	for range d.ReadCount() {
 		p.Locations = append(p.Locations, string(d.ReadBytes()))

@@ -34,12 +34,12 @@ const (
 
 var batchBuffers = sync.Pool{New: func() any { return new([maxBatchBytes + maxSharedRecordBytes]byte) }}
 
-// Record is the input of an upload.
-type Record struct {
-	Data      []byte
-	Tenant    tenant.Ref
-	RequestID [16]byte
-	Epoch     uint64
+// UploadRequest is the input of an upload.
+type UploadRequest struct {
+	Data         []byte
+	Tenant       tenant.Ref
+	RequestID    [16]byte
+	PayloadEpoch uint64
 	// Partition is where the pointer will probably be appended. The records of one partition are adjacent in an object.
 	Partition uint32
 	// ReadyAt is when the record would have been ready if its request had waited for nothing.
@@ -87,13 +87,13 @@ func (u *Uploader) ShouldUpload() bool { return u.lateCount.Load() < maxLateCoun
 
 // Upload returns the pointer to a durable copy of record.Data, which it does not retain. After an error, which includes an
 // upload that is late, the caller appends the record itself.
-func (u *Uploader) Upload(ctx context.Context, record Record) (_ *Pointer, err error) {
+func (u *Uploader) Upload(ctx context.Context, record UploadRequest) (_ *Pointer, err error) {
 	pointer := &Pointer{Tenant: record.Tenant, RequestID: record.RequestID, Hash: xxh3.Hash(record.Data)}
 	deadline := record.ReadyAt.Add(fallbackDelay)
 	if len(record.Data) > maxSharedRecordBytes {
 		ctx, cancel := context.WithDeadline(ctx, deadline.Add(time.Duration(len(record.Data))*time.Second/transferBytesPerSecond))
 		defer cancel()
-		if pointer.Extent, err = u.putObject(ctx, record.Epoch, record.Data); err == nil {
+		if pointer.Extent, err = u.putObject(ctx, record.PayloadEpoch, record.Data); err == nil {
 			u.lateCount.Store(0)
 		}
 	} else {
@@ -106,9 +106,9 @@ func (u *Uploader) Upload(ctx context.Context, record Record) (_ *Pointer, err e
 	return pointer, nil
 }
 
-func (u *Uploader) uploadShared(ctx context.Context, record Record, deadline time.Time) (Extent, error) {
+func (u *Uploader) uploadShared(ctx context.Context, record UploadRequest, deadline time.Time) (Extent, error) {
 	m := &member{data: record.Data, partition: record.Partition}
-	b := u.addMember(m, record.Epoch)
+	b := u.addMember(m, record.PayloadEpoch)
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
@@ -123,13 +123,13 @@ func (u *Uploader) uploadShared(ctx context.Context, record Record, deadline tim
 	return Extent{}, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 }
 
-func (u *Uploader) addMember(m *member, epoch uint64) *batch {
+func (u *Uploader) addMember(m *member, payloadEpoch uint64) *batch {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	b := u.open
 	if b == nil {
 		created := &batch{done: make(chan struct{})}
-		created.timer = time.AfterFunc(batchDelay, func() { u.uploadBatch(created, epoch) })
+		created.timer = time.AfterFunc(batchDelay, func() { u.uploadBatch(created, payloadEpoch) })
 		b, u.open = created, created
 	}
 	b.members = append(b.members, m)
@@ -141,7 +141,7 @@ func (u *Uploader) addMember(m *member, epoch uint64) *batch {
 	return b
 }
 
-func (u *Uploader) uploadBatch(b *batch, epoch uint64) {
+func (u *Uploader) uploadBatch(b *batch, payloadEpoch uint64) {
 	defer close(b.done)
 	u.mutex.Lock()
 	if u.open == b {
@@ -157,7 +157,7 @@ func (u *Uploader) uploadBatch(b *batch, epoch uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), putTimeout)
 	defer cancel()
 	lateTimer := time.AfterFunc(fallbackDelay-batchDelay, func() { u.lateCount.Add(1) })
-	if b.extent, b.err = u.putObject(ctx, epoch, data); b.err == nil && lateTimer.Stop() {
+	if b.extent, b.err = u.putObject(ctx, payloadEpoch, data); b.err == nil && lateTimer.Stop() {
 		u.lateCount.Store(0)
 	}
 }
@@ -173,8 +173,8 @@ func (b *batch) appendRecords(data []byte) []byte {
 }
 
 // putObject returns the extent of all of data.
-func (u *Uploader) putObject(ctx context.Context, epoch uint64, data []byte) (extent Extent, err error) {
-	extent = Extent{Object: NewObject(epoch, data), Size: uint32(len(data))}
+func (u *Uploader) putObject(ctx context.Context, payloadEpoch uint64, data []byte) (extent Extent, err error) {
+	extent = Extent{Object: NewObject(payloadEpoch, data), Size: uint32(len(data))}
 	extent.Locations, err = u.store.Put(ctx, extent.Object.FormatName(), data)
 	if len(extent.Locations) == len(u.store.Locations()) {
 		extent.Locations = nil

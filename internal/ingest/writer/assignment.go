@@ -19,8 +19,8 @@ type pipelineID struct {
 // assignment is the partitions of one pipeline.
 type assignment struct {
 	pipelineID
-	// epochs has a key for each partition ID.
-	epochs map[uint32]uint64
+	// ownerEpochs has a key for each partition ID.
+	ownerEpochs map[uint32]uint64
 }
 
 // pipelineRun is a pipeline with one assignment.
@@ -43,9 +43,9 @@ func getAssignments(view *clusterview.View, name string) (assignments map[pipeli
 			id = pipelineID{isOverflow: true, partition: partition.ID}
 		}
 		if _, exists := assignments[id]; !exists {
-			assignments[id] = assignment{pipelineID: id, epochs: map[uint32]uint64{}}
+			assignments[id] = assignment{pipelineID: id, ownerEpochs: map[uint32]uint64{}}
 		}
-		assignments[id].epochs[partition.ID] = partition.Epoch
+		assignments[id].ownerEpochs[partition.ID] = partition.OwnerEpoch
 		partitionCount++
 	}
 	return assignments, partitionCount
@@ -72,7 +72,7 @@ func (w *writer) followAssignments(ctx, commitContext context.Context) {
 		}
 		for id, owned := range assignments {
 			previous := runs[id]
-			if previous != nil && maps.Equal(previous.epochs, owned.epochs) {
+			if previous != nil && maps.Equal(previous.ownerEpochs, owned.ownerEpochs) {
 				continue
 			}
 			readContext, stopReading := context.WithCancel(ctx)
@@ -96,7 +96,7 @@ func (w *writer) followAssignments(ctx, commitContext context.Context) {
 
 // runPipeline consumes owned until readContext ends.
 func (w *writer) runPipeline(readContext, commitContext context.Context, owned assignment) {
-	readContext = dedupclient.WithEpochs(readContext, owned.epochs)
+	readContext = dedupclient.WithOwnerEpochs(readContext, owned.ownerEpochs)
 	for backoff := (retry.Backoff{}); readContext.Err() == nil; backoff.Wait(readContext) {
 		if err := w.consume(readContext, commitContext, owned); readContext.Err() == nil {
 			w.logger.Warn("restarting from the committed positions", "error", err)

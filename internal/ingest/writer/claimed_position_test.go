@@ -50,7 +50,7 @@ func TestWriterRecordsTheLossOfAWinner(t *testing.T) {
 	f.Queue = records
 	rollBack := records.SavePartition(lostID)
 	f.appendRecord(0, request)
-	advance := metastore.Advance{Partition: lostID, Epoch: f.partitions[0].Epoch, Next: clusterview.Position(records.ListRecords(lostID)[0].Next)}
+	advance := metastore.Advance{Partition: lostID, OwnerEpoch: f.partitions[0].OwnerEpoch, Next: clusterview.Position(records.ListRecords(lostID)[0].Next)}
 	require.NoError(t, dedupclient.PrepareClaims(t.Context(), f.Partitions, records, []metastore.Advance{advance}))
 	_, err := f.Claimer.Claim(t.Context(), []dedupclient.Claim{{Location: dedupclient.Location{Partition: lostID}}})
 	require.NoError(t, err)

@@ -182,10 +182,10 @@ func (c *cluster) requireIDs(unreadableCount int, expected ...int64) {
 
 // uploadRequest returns the record of r and a pointer to it.
 func (c *cluster) uploadRequest(r request) ([]byte, *payload.Pointer) {
-	const uncollectedEpoch = 1 << 40
+	const uncollectedPayloadEpoch = 1 << 40
 	data := c.encodeRequest(c.stream, r)
-	pointer, err := payload.NewUploader(c.Objects).Upload(c.t.Context(), payload.Record{
-		Data: data, Tenant: c.stream.Tenant, RequestID: batch.GetRequestID(data), Epoch: uncollectedEpoch, ReadyAt: time.Now().Add(time.Minute),
+	pointer, err := payload.NewUploader(c.Objects).Upload(c.t.Context(), payload.UploadRequest{
+		Data: data, Tenant: c.stream.Tenant, RequestID: batch.GetRequestID(data), PayloadEpoch: uncollectedPayloadEpoch, ReadyAt: time.Now().Add(time.Minute),
 	})
 	require.NoError(c.t, err)
 	return data, pointer
@@ -196,7 +196,7 @@ func (c *cluster) appendClaimedPointer(r request) *payload.Pointer {
 	data, pointer := c.uploadRequest(r)
 	location, partition := c.appendRecord(otherPartition, pointer.Encode()), c.partitions[otherPartition]
 	next := clusterview.Position(c.Queue.ListRecords(partition.ID)[location.Offset].Next)
-	require.NoError(c.t, dedupclient.PrepareClaims(c.t.Context(), c.Metastore.PartitionStore, c.Queue, []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: next}}))
+	require.NoError(c.t, dedupclient.PrepareClaims(c.t.Context(), c.Metastore.PartitionStore, c.Queue, []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: next}}))
 	_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: partition.ID, QueueOffset: location.Offset, Data: data})
 	if !errors.Is(err, errClaimDeferred) && !errors.Is(err, payload.ErrWinnerUnreadable) {
 		require.NoError(c.t, err)

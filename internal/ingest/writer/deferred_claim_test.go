@@ -58,7 +58,7 @@ func (f *fixture) startOutage(request []byte) *outageQueue {
 	records := &outageQueue{Queue: queuetest.New(), partition: f.partitions[0].ID}
 	f.Queue = records
 	f.appendRecord(0, request)
-	advance := metastore.Advance{Partition: records.partition, Epoch: f.partitions[0].Epoch, Next: clusterview.Position(records.ListRecords(records.partition)[0].Next)}
+	advance := metastore.Advance{Partition: records.partition, OwnerEpoch: f.partitions[0].OwnerEpoch, Next: clusterview.Position(records.ListRecords(records.partition)[0].Next)}
 	require.NoError(f, dedupclient.PrepareClaims(f.Context(), f.Partitions, records, []metastore.Advance{advance}))
 	_, err := f.claimFirstRecord(0, request)
 	require.NoError(f, err)

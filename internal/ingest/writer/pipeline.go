@@ -40,7 +40,7 @@ type pendingPack struct {
 // Packs that are already encoded continue until commitContext ends.
 func (w *writer) consume(readContext, commitContext context.Context, owned assignment) error {
 	positions := map[uint32]clusterview.Position{}
-	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.epochs)), metaapi.MaxTransactionOperations) {
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.ownerEpochs)), metaapi.MaxTransactionOperations) {
 		loaded, err := w.Partitions.GetPositions(readContext, ids...)
 		if err != nil {
 			return err

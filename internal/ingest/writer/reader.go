@@ -61,18 +61,18 @@ type cycle struct {
 // Invariant: a read overwrites the payloads of the previous one. It starts only when they are all in earlier cycles, and a cycle is
 // encoded before the next is read.
 type cursor struct {
-	partition uint32
-	epoch     uint64
-	taken     queue.Position // after the last record that entered a cycle
+	partition  uint32
+	ownerEpoch uint64
+	taken      queue.Position // after the last record that entered a cycle
 	// firstOffset is that of the first record that entered a cycle, and unreadableOffsets are those of the unreadable pointers since.
 	firstOffset       uint64
 	unreadableOffsets []uint64
 	buffered          []queue.Record // the records that follow taken
 	payloads          []byte         // the memory of buffered
-	// generation is that of buffered. isGenerationStored is set once a record of it has entered a cycle.
-	generation         uint64
-	isGenerationStored bool
-	isReading          bool
+	// logGeneration is that of buffered. isLogGenerationStored is set once a record of it has entered a cycle.
+	logGeneration         uint64
+	isLogGenerationStored bool
+	isReading             bool
 	// hasBacklog is set if the last read stopped before the end of the partition, or if its records did not fit one cycle.
 	hasBacklog bool
 	// The partition is due at the multiples of period, in ticks. nextTick is the first one after its last read began.
@@ -103,7 +103,7 @@ func (w *writer) newReader(owned assignment, positions map[uint32]clusterview.Po
 	writers := w.Views.GetView().ListNodes(writerclient.Role)
 	index := slices.IndexFunc(writers, func(n clusterview.Node) bool { return n.Name == w.name })
 	r := &reader{
-		writer: w, outcomes: make(chan readOutcome, len(owned.epochs)),
+		writer: w, outcomes: make(chan readOutcome, len(owned.ownerEpochs)),
 		origin: findLastTurn(time.Now(), w.FlushInterval, max(index, 0), max(len(writers), 1)),
 	}
 	if owned.isOverflow {
@@ -113,7 +113,7 @@ func (w *writer) newReader(owned assignment, positions map[uint32]clusterview.Po
 	firstTick := r.getTick() + 1
 	for partition, position := range positions {
 		r.cursors = append(r.cursors, &cursor{
-			partition: partition, epoch: owned.epochs[partition], taken: queue.Position(position), firstOffset: position.Offset,
+			partition: partition, ownerEpoch: owned.ownerEpochs[partition], taken: queue.Position(position), firstOffset: position.Offset,
 			period: ticksPerFlush, nextTick: firstTick,
 		})
 	}
@@ -269,8 +269,8 @@ func (r *reader) applyOutcome(ctx context.Context, outcome readOutcome) {
 	c.isReading, c.hasBacklog = false, false
 	if outcome.err == nil {
 		c.buffered, c.hasBacklog = outcome.result.Records, outcome.result.Next.Offset < outcome.result.Status.End.Offset
-		if len(c.buffered) > 0 && c.generation != outcome.result.Generation {
-			c.generation, c.isGenerationStored = outcome.result.Generation, false
+		if len(c.buffered) > 0 && c.logGeneration != outcome.result.LogGeneration {
+			c.logGeneration, c.isLogGenerationStored = outcome.result.LogGeneration, false
 		}
 		if wasScheduled {
 			c.adaptToRate(outcome.quantum)
@@ -337,8 +337,8 @@ func (c *cursor) takeRecords(target *cycle, maxCost, maxCount int) {
 		c.buffered = nil
 	}
 	target.advances = append(target.advances, metastore.Advance{
-		Partition: c.partition, Epoch: c.epoch, Previous: clusterview.Position(previous), Next: clusterview.Position(c.taken),
-		Generation: c.generation, IsGenerationStored: c.isGenerationStored,
+		Partition: c.partition, OwnerEpoch: c.ownerEpoch, Previous: clusterview.Position(previous), Next: clusterview.Position(c.taken),
+		LogGeneration: c.logGeneration, IsLogGenerationStored: c.isLogGenerationStored,
 	})
-	c.isGenerationStored = true
+	c.isLogGenerationStored = true
 }

@@ -21,7 +21,7 @@ func TestReplayedPointerClaimsItsRequestAndEventsAtItsOwnPosition(t *testing.T) 
 			events = append(events, batch.Event{Time: 1, Fields: map[string]any{"id": id}})
 		}
 		data := batch.AppendRecord(nil, batch.Header{Tenant: c.stream.Tenant, RequestID: batch.RequestID{requestID}, EventIDField: "id"}, batch.FromEvents(events))
-		pointer, err := payload.NewUploader(c.Objects).Upload(t.Context(), payload.Record{Data: data, Epoch: 1, ReadyAt: time.Now().Add(time.Minute)})
+		pointer, err := payload.NewUploader(c.Objects).Upload(t.Context(), payload.UploadRequest{Data: data, PayloadEpoch: 1, ReadyAt: time.Now().Add(time.Minute)})
 		require.NoError(t, err)
 		remaining, err := w.claimRecord(t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: committedPartition, QueueOffset: queueOffset})
 		require.NoError(t, err)

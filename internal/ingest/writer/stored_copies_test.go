@@ -106,7 +106,7 @@ func TestPackThatWasClaimedBeforeALossIsNotCommitted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	partition := c.partitions[otherPartition]
-	commit := metastore.Commit{ClaimRevision: partition.Revision, Advances: []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: clusterview.Position{Offset: 1}}}}
+	commit := metastore.Commit{ClaimRevision: partition.Revision, Advances: []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: clusterview.Position{Offset: 1}}}}
 	c.loseClaims()
 	_, err := c.Metastore.CommitPack(t.Context(), commit)
 	require.ErrorIs(t, err, metastore.ErrLossSinceClaims)

@@ -41,7 +41,7 @@ func traceCommit(commit metastore.Commit) {
 	}
 	for _, advance := range commit.Advances {
 		failpoint.Trace("commits", "%d/%d to %d epoch %d pack %s at %s",
-			advance.Partition, advance.Previous.Offset, advance.Next.Offset, advance.Epoch, object, formatTraceTime())
+			advance.Partition, advance.Previous.Offset, advance.Next.Offset, advance.OwnerEpoch, object, formatTraceTime())
 	}
 }
 

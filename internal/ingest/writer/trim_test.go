@@ -18,7 +18,7 @@ func TestCommitThatFollowsTheSyncIsNotTrimmed(t *testing.T) {
 	partition := f.partitions[0]
 	appended, err := f.Queue.Status(t.Context(), partition.ID)
 	require.NoError(t, err)
-	advances := []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: clusterview.Position(appended.End)}}
+	advances := []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: clusterview.Position(appended.End)}}
 	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
 	w.SyncChangeLog = func(ctx context.Context) error {
 		_, err := f.Partitions.CommitPack(ctx, metastore.Commit{Advances: advances})

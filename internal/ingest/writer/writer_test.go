@@ -251,7 +251,7 @@ func TestPackThatWasClaimedBeforeARestoreIsNotCommitted(t *testing.T) {
 	partition := f.partitions[0]
 	pack := &pendingPack{commit: metastore.Commit{
 		ClaimRevision: partition.Revision,
-		Advances:      []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: clusterview.Position{Offset: 1}}},
+		Advances:      []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: clusterview.Position{Offset: 1}}},
 		Lease:         &metastore.UploadLease{ID: partition.Revision + clusterview.RestoreRevisionBump},
 	}}
 	require.ErrorIs(t, w.commitPack(t.Context(), pack), errRestoredSinceClaims)

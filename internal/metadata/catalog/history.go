@@ -42,7 +42,7 @@ func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (history *I
 	// Deletions are not applied, so a later change to a pack's locations finds its entry and is not a second commit.
 	err = r.source.WatchEntries(ctx, revision, func(update *packmeta.EntryUpdate) {
 		update.Changes = slices.DeleteFunc(update.Changes, func(change packmeta.EntryChange) bool {
-			return change.Pack == nil || change.Pack.Tier != packmeta.TierWriter && !change.ReturnsHeldRows || change.Revision <= floor || change.Revision > snapshot
+			return change.Pack == nil || change.Pack.Tier != packmeta.TierWriter && !change.RestoresSoftDeletedRows || change.Revision <= floor || change.Revision > snapshot
 		})
 		history.Apply(update)
 		if update.Snapshot >= snapshot {

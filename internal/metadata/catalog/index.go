@@ -33,7 +33,7 @@ type Index struct {
 	// pinnedFloors replaces commitsFloor for the streams of which pins have kept older commits.
 	pinnedFloors map[packmeta.Stream]int64
 	pins         commitPins
-	// returnRevisions has the last swap at which held rows of a stream became visible again. No commit has them, so no tail can pass it.
+	// returnRevisions has the last swap at which soft-deleted rows of a stream became visible again. No commit has them, so no tail can pass it.
 	returnRevisions map[packmeta.Stream]int64
 	// replacements holds each stream's recent compactions of large files, in revision order.
 	replacements map[packmeta.Stream][]catalogclient.Replacement
@@ -75,7 +75,7 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 		}
 		entry := packmeta.NewEntry(change.Pack, change.Revision)
 		if next := index + 1; next < len(scan.Changes) && scan.Changes[next].Object == entry.Object {
-			entry.Removed, entry.Held = scan.Changes[next].Removed, scan.Changes[next].Held
+			entry.Removed, entry.SoftDeleted = scan.Changes[next].Removed, scan.Changes[next].SoftDeleted
 		}
 		fresh.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
 			list := refs[stream]
@@ -112,7 +112,7 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 	mayRestore := false // The rows of a restored file are those of no live input.
 	for _, change := range update.Changes {
 		old, exists := x.getEntryLocked(change.Object)
-		mayRestore = mayRestore || old.Held != nil
+		mayRestore = mayRestore || old.SoftDeleted != nil
 		switch {
 		case exists:
 			x.changeEntryLocked(old, change, edits)
@@ -124,7 +124,7 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 				}
 			})
 			x.recordCommitLocked(entry)
-			if change.ReturnsHeldRows {
+			if change.RestoresSoftDeletedRows {
 				for _, segment := range entry.LiveSegments {
 					x.returnRevisions[segment.Stream()] = entry.Revision
 				}
@@ -197,7 +197,7 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 		pack.Locations, pack.Tier = x.internLocationsLocked(change.Pack.Locations), change.Pack.Tier
 		updated.Pack = &pack
 	} else if !change.IsDeleted {
-		updated.Removed, updated.Held = change.Removed, change.Held
+		updated.Removed, updated.SoftDeleted = change.Removed, change.SoftDeleted
 	}
 	for item, segment := range old.LiveSegments {
 		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack}

@@ -30,7 +30,7 @@ const (
 
 // Partition describes one queue partition.
 //
-// Invariants: an ID is never reused; Members never change; Epoch increases whenever Owner or OwnerLease changes.
+// Invariants: an ID is never reused; Members never change; OwnerEpoch increases whenever Owner or OwnerLease changes.
 type Partition struct {
 	ID      uint32         `json:"id"`
 	Members [3]string      `json:"members"`
@@ -43,8 +43,8 @@ type Partition struct {
 	// Owner is the name of the writer that consumes the partition, and OwnerLease its lease when it was assigned.
 	Owner      string  `json:"owner,omitempty"`
 	OwnerLease LeaseID `json:"owner_lease,omitempty"`
-	// Epoch fences commits. The metastore maintains it.
-	Epoch uint64 `json:"epoch"`
+	// OwnerEpoch fences commits. The metastore maintains it.
+	OwnerEpoch uint64 `json:"epoch"`
 	// Revision is the revision of the last change. Updates compare it.
 	Revision int64 `json:"revision,omitempty"`
 }

@@ -4,8 +4,8 @@ package clusterview
 // finished restore has a greater one than all before it. Only attempts that were never finished can share one.
 func GetRestoreGeneration(revision int64) int64 { return revision / RestoreRevisionBump }
 
-// GetGenerationStart returns a revision that precedes all of the generation of revision, and follows those of earlier generations.
-func GetGenerationStart(revision int64) int64 {
+// GetRestoreGenerationStart returns a revision that precedes all of the generation of revision, and follows those of earlier generations.
+func GetRestoreGenerationStart(revision int64) int64 {
 	return GetRestoreGeneration(revision) * RestoreRevisionBump
 }
 
@@ -19,7 +19,7 @@ func IsRestoredBetween(earlier, later int64) bool {
 // unfinished restore, and no tenant or key changes during one.
 func (v *View) GetComparableRevision(revision int64) int64 {
 	if v.Restore.Revision != 0 {
-		return GetGenerationStart(revision)
+		return GetRestoreGenerationStart(revision)
 	}
 	return revision
 }

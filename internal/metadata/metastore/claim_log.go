@@ -63,7 +63,7 @@ func buildSortablePositionPut(prefix string, partition uint32, position clusterv
 
 // buildPositionRaise returns an operation that has no effect if the partition is deleted, or its key under prefix has reached that offset.
 func buildPositionRaise(prefix string, partition uint32, position clusterview.Position) clientv3.Op {
-	exists := clientv3.Compare(clientv3.CreateRevision(schema.FormatPartitionKey(schema.EpochPrefix, partition)), ">", 0)
+	exists := clientv3.Compare(clientv3.CreateRevision(schema.FormatPartitionKey(schema.OwnerEpochPrefix, partition)), ">", 0)
 	isReached := clientv3.Compare(clientv3.Value(schema.FormatPartitionKey(prefix, partition)), ">", encodeConfirmedOffset(position.Offset))
 	raise := clientv3.OpTxn([]clientv3.Cmp{isReached}, nil, []clientv3.Op{buildSortablePositionPut(prefix, partition, position)})
 	return clientv3.OpTxn([]clientv3.Cmp{exists}, []clientv3.Op{raise}, nil)

@@ -69,7 +69,7 @@ func (c PartitionStore) RaiseClaimedPositions(ctx context.Context, advances []Ad
 	var raises []clientv3.Op
 	for _, advance := range advances {
 		if !failpoint.IsSet("disable/fencing") {
-			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(schema.FormatPartitionKey(schema.EpochPrefix, advance.Partition)), "=", schema.EncodeValue(advance.Epoch)))
+			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(schema.FormatPartitionKey(schema.OwnerEpochPrefix, advance.Partition)), "=", schema.EncodeValue(advance.OwnerEpoch)))
 		}
 		raises = append(raises, buildPositionRaise(claimedPositionPrefix, advance.Partition, advance.Next))
 	}

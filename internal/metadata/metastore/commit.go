@@ -21,12 +21,12 @@ const MaxCommitAdvances = metaapi.MaxTransactionOperations/2 - 8
 // Advance moves the committed position of one partition.
 type Advance struct {
 	Partition uint32
-	// Epoch is the partition's epoch when it was assigned to this writer.
-	Epoch          uint64
+	// OwnerEpoch is the partition's epoch when it was assigned to this writer.
+	OwnerEpoch     uint64
 	Previous, Next clusterview.Position
-	// Generation is that of the records: see queue.ReadResult. It is stored unless IsGenerationStored says that an earlier commit has.
-	Generation         uint64
-	IsGenerationStored bool
+	// LogGeneration is that of the records: see queue.ReadResult. It is stored unless IsLogGenerationStored says that an earlier commit has.
+	LogGeneration         uint64
+	IsLogGenerationStored bool
 }
 
 // Commit is a writer's transaction: a pack, and the queue ranges whose records it covers.
@@ -70,7 +70,7 @@ func (e *RejectedCommitError) Unwrap() error {
 // epoch and previous position, and that the upload lease exists. It returns a revision at which the commit is visible.
 //
 // Positions only grow within an epoch, so of all transactions that start from one position, however delayed or repeated, at most one
-// is applied. The call is therefore idempotent: it succeeds if every partition is at its Next position in its Epoch.
+// is applied. The call is therefore idempotent: it succeeds if every partition is at its Next position in its OwnerEpoch.
 //
 //   - ErrUnavailable: the outcome is unknown. Repeat the call, or start again from [PartitionStore.GetPositions].
 //   - *[RejectedCommitError]: start again from its positions. An earlier attempt may have been applied before the
@@ -142,18 +142,18 @@ func (c *Commit) validate() error {
 // pack, the lease and the full flag, and last the losses.
 func (c *Commit) buildTransaction() (comparisons []clientv3.Cmp, writes, reads []clientv3.Op) {
 	for _, advance := range c.Advances {
-		epochKey, positionKey := schema.FormatPartitionKey(schema.EpochPrefix, advance.Partition), schema.FormatPartitionKey(schema.PositionPrefix, advance.Partition)
+		ownerEpochKey, positionKey := schema.FormatPartitionKey(schema.OwnerEpochPrefix, advance.Partition), schema.FormatPartitionKey(schema.PositionPrefix, advance.Partition)
 		if !failpoint.IsSet("disable/fencing") {
-			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(epochKey), "=", schema.EncodeValue(advance.Epoch)))
+			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(ownerEpochKey), "=", schema.EncodeValue(advance.OwnerEpoch)))
 		}
 		if !failpoint.IsSet("disable/offset-comparison") {
 			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(positionKey), "=", schema.EncodePosition(advance.Previous)))
 		}
 		writes = append(writes, clientv3.OpPut(positionKey, schema.EncodePosition(advance.Next)))
-		if !advance.IsGenerationStored {
-			writes = append(writes, clientv3.OpPut(formatGenerationKey(advance.Partition, advance.Generation), schema.EncodeBytes(nil)))
+		if !advance.IsLogGenerationStored {
+			writes = append(writes, clientv3.OpPut(formatLogGenerationKey(advance.Partition, advance.LogGeneration), schema.EncodeBytes(nil)))
 		}
-		reads = append(reads, clientv3.OpGet(epochKey), clientv3.OpGet(positionKey))
+		reads = append(reads, clientv3.OpGet(ownerEpochKey), clientv3.OpGet(positionKey))
 	}
 	if c.Pack != nil {
 		if !failpoint.IsSet("disable/fencing") {
@@ -174,8 +174,8 @@ func (c *Commit) diagnoseFailure(response *clientv3.TxnResponse) error {
 	rejection := &RejectedCommitError{Positions: make(map[uint32]clusterview.Position, len(c.Advances))}
 	var pendingCount, appliedCount int
 	for index, advance := range c.Advances {
-		storedEpoch, storedPosition := etcdclient.GetFirstResult(response, 2*index), etcdclient.GetFirstResult(response, 2*index+1)
-		if storedPosition == nil || string(storedEpoch.GetValue()) != schema.EncodeValue(advance.Epoch) {
+		storedOwnerEpoch, storedPosition := etcdclient.GetFirstResult(response, 2*index), etcdclient.GetFirstResult(response, 2*index+1)
+		if storedPosition == nil || string(storedOwnerEpoch.GetValue()) != schema.EncodeValue(advance.OwnerEpoch) {
 			rejection.FencedPartitions = append(rejection.FencedPartitions, advance.Partition)
 			continue
 		}

@@ -47,8 +47,8 @@ type commitWorld struct {
 }
 
 type modelPartition struct {
-	owner int
-	epoch uint64
+	owner      int
+	ownerEpoch uint64
 	// storedCounts has an element for each record: the number of applied commits that cover it.
 	storedCounts []int
 	trimmed      uint64
@@ -82,8 +82,8 @@ func (w *commitWorld) getPosition(partition uint32) clusterview.Position {
 
 func (w *commitWorld) assignPartition(partition uint32) {
 	p := &w.partitions[partition]
-	p.owner, p.epoch = w.random.IntN(modelWriterCount), p.epoch+1
-	w.values[schema.FormatPartitionKey(schema.EpochPrefix, partition)] = schema.EncodeValue(p.epoch)
+	p.owner, p.ownerEpoch = w.random.IntN(modelWriterCount), p.ownerEpoch+1
+	w.values[schema.FormatPartitionKey(schema.OwnerEpochPrefix, partition)] = schema.EncodeValue(p.ownerEpoch)
 }
 
 func (w *commitWorld) evaluateComparison(comparison *pb.Compare) bool {
@@ -112,8 +112,8 @@ func (w *commitWorld) applyCommit(commit Commit) bool {
 	delete(w.objects, commit.Pack.Object)
 	for _, advance := range commit.Advances {
 		p := &w.partitions[advance.Partition]
-		if advance.Epoch != p.epoch {
-			w.reportViolation("epoch %d committed to partition %d in epoch %d", advance.Epoch, advance.Partition, p.epoch)
+		if advance.OwnerEpoch != p.ownerEpoch {
+			w.reportViolation("epoch %d committed to partition %d in epoch %d", advance.OwnerEpoch, advance.Partition, p.ownerEpoch)
 		}
 		for offset := advance.Previous.Offset; offset < advance.Next.Offset; offset++ {
 			p.storedCounts[offset]++
@@ -144,7 +144,7 @@ func (w *commitWorld) restartWriter(writer *modelWriter) {
 	writer.cursors, writer.pending = nil, nil
 	for partition, p := range w.partitions {
 		if p.owner == writer.index {
-			writer.cursors = append(writer.cursors, Advance{Partition: uint32(partition), Epoch: p.epoch, Next: w.getPosition(uint32(partition))})
+			writer.cursors = append(writer.cursors, Advance{Partition: uint32(partition), OwnerEpoch: p.ownerEpoch, Next: w.getPosition(uint32(partition))})
 		}
 	}
 }
@@ -267,7 +267,7 @@ func TestCommitSimulation(t *testing.T) {
 }
 
 func TestCommitSimulationDetectsEachMissingComparison(t *testing.T) {
-	for prefix, expected := range map[string]string{schema.EpochPrefix: "in epoch", schema.PositionPrefix: "is stored", schema.UploadFencePrefix: "after its deletion"} {
+	for prefix, expected := range map[string]string{schema.OwnerEpochPrefix: "in epoch", schema.PositionPrefix: "is stored", schema.UploadFencePrefix: "after its deletion"} {
 		isDetected := false
 		for seed := uint64(0); seed < 100 && !isDetected; seed++ {
 			err := simulateCommits(seed, prefix)

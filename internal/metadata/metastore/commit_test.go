@@ -36,7 +36,7 @@ func (f *commitFixture) buildCommit(t *testing.T, previous, next uint64) Commit 
 	require.NoError(t, err)
 	commit := Commit{Lease: lease, Pack: &packmeta.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []packmeta.Segment{{Size: 1}}}}
 	for _, p := range f.partitions {
-		commit.Advances = append(commit.Advances, Advance{Partition: p.ID, Epoch: p.Epoch, Previous: clusterview.Position{Offset: previous, Checksum: 7 * previous}, Next: clusterview.Position{Offset: next, Checksum: 7 * next}})
+		commit.Advances = append(commit.Advances, Advance{Partition: p.ID, OwnerEpoch: p.OwnerEpoch, Previous: clusterview.Position{Offset: previous, Checksum: 7 * previous}, Next: clusterview.Position{Offset: next, Checksum: 7 * next}})
 	}
 	return commit
 }
@@ -159,7 +159,7 @@ func TestPartitionLifecycle(t *testing.T) {
 	p.Owner = "writer-0"
 	updated, err := retrying().UpdatePartitions(f.ctx, p)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, updated[0].Epoch)
+	require.EqualValues(t, 2, updated[0].OwnerEpoch)
 
 	first, second := tenant.Ref{ID: "a", Incarnation: 1}, tenant.Ref{ID: "b", Incarnation: 2}
 	require.NoError(t, f.ReservePartition(f.ctx, p.ID, first))
@@ -184,9 +184,9 @@ func TestPartitionLifecycle(t *testing.T) {
 
 func TestDeposedControllerIsFenced(t *testing.T) {
 	f := newCommitFixture(t, 1)
-	record, err := f.leadership.SwapRecord(f.ctx, Record{Name: "ticks", Value: []byte("1")})
+	record, err := f.leadership.SwapRecord(f.ctx, StateRecord{Name: "ticks", Value: []byte("1")})
 	require.NoError(t, err)
-	_, err = f.leadership.SwapRecord(f.ctx, Record{Name: "ticks", Value: []byte("2")})
+	_, err = f.leadership.SwapRecord(f.ctx, StateRecord{Name: "ticks", Value: []byte("2")})
 	require.ErrorIs(t, err, metaapi.ErrConflict)
 
 	elected := make(chan *Leadership)
@@ -204,7 +204,7 @@ func TestDeposedControllerIsFenced(t *testing.T) {
 	require.NoError(t, err)
 	records, err := f.ListRecords(f.ctx, "t")
 	require.NoError(t, err)
-	require.Equal(t, []Record{record}, records)
+	require.Equal(t, []StateRecord{record}, records)
 
 	restarted, err := f.Campaign(f.ctx, "catalog-1")
 	require.NoError(t, err)

@@ -78,10 +78,10 @@ func TestBothReleasesShareOneElectionUntilTheRaise(t *testing.T) {
 	require.Zero(t, campaignAsReleasedCatalog(ctx, t, client))
 
 	require.NoError(t, client.RaiseClusterVersion(ctx, release.ClusterVersion3))
-	_, err := first.SwapRecord(ctx, Record{Name: "record"})
+	_, err := first.SwapRecord(ctx, StateRecord{Name: "record"})
 	require.ErrorIs(t, err, metaapi.ErrFenced)
 	for err != nil { // A term can begin and end during the raise.
-		_, err = (<-terms).SwapRecord(ctx, Record{Name: "record"})
+		_, err = (<-terms).SwapRecord(ctx, StateRecord{Name: "record"})
 		require.NoError(t, ctx.Err())
 	}
 }

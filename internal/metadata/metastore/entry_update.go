@@ -13,7 +13,7 @@ import (
 // entryUpdateBuilder decodes keys under schema.EntryPrefix into an EntryUpdate.
 type entryUpdateBuilder struct {
 	packmeta.EntryUpdate
-	// returnRevision is that of the last swap with [packmeta.Swap.ReturnsHeldRows], or 0.
+	// returnRevision is that of the last swap with [packmeta.Swap.RestoresSoftDeletedRows], or 0.
 	returnRevision int64
 }
 
@@ -37,11 +37,11 @@ func (b *entryUpdateBuilder) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bo
 		return nil
 	case isDeleted:
 	case isRemovedKey:
-		if change.Removed, change.Held, err = packmeta.DecodeRemovedItems(keyValue.Value); err != nil {
+		if change.Removed, change.SoftDeleted, err = packmeta.DecodeRemovedItems(keyValue.Value); err != nil {
 			return fmt.Errorf("%w: removed items of object %s: %w", packmeta.ErrCorruptEntry, object, err)
 		}
 	default:
-		change.ReturnsHeldRows = keyValue.CreateRevision == b.returnRevision
+		change.RestoresSoftDeletedRows = keyValue.CreateRevision == b.returnRevision
 		if change.Pack, err = packmeta.DecodePack(object, keyValue.Value); err != nil {
 			return err
 		}

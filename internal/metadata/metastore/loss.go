@@ -69,7 +69,7 @@ func (c PartitionStore) ResetPartition(ctx context.Context, reset Reset) error {
 		if err != nil {
 			return nil, err
 		}
-		partition.State, partition.Epoch = clusterview.PartitionDraining, partition.Epoch+1
+		partition.State, partition.OwnerEpoch = clusterview.PartitionDraining, partition.OwnerEpoch+1
 		putLosses, err := schema.BuildLossesPut(current[schema.LossesKey], reset.Losses)
 		writes := append(schema.BuildPartitionPuts(partition), clientv3.OpPut(positionKey, schema.EncodePosition(reset.Next)), putLosses)
 		if slices.ContainsFunc(reset.Losses, func(loss clusterview.Loss) bool { return loss.EndOffset == clusterview.UnboundedOffset }) {
@@ -80,16 +80,16 @@ func (c PartitionStore) ResetPartition(ctx context.Context, reset Reset) error {
 	return err
 }
 
-func formatGenerationPrefix(partition uint32) string {
-	return schema.FormatPartitionKey(schema.GenerationPrefix, partition) + "/"
+func formatLogGenerationPrefix(partition uint32) string {
+	return schema.FormatPartitionKey(schema.LogGenerationPrefix, partition) + "/"
 }
 
-func formatGenerationKey(partition uint32, generation uint64) string {
-	return fmt.Sprint(formatGenerationPrefix(partition), generation)
+func formatLogGenerationKey(partition uint32, logGeneration uint64) string {
+	return fmt.Sprint(formatLogGenerationPrefix(partition), logGeneration)
 }
 
-// HasCommittedGeneration reports whether any record of a generation of the partition was committed.
-func (c PartitionStore) HasCommittedGeneration(ctx context.Context, partition uint32, generation uint64) (bool, error) {
-	response, err := c.etcd.ReadKeys(ctx, formatGenerationKey(partition, generation))
+// HasCommittedLogGeneration reports whether any record of a generation of the partition was committed.
+func (c PartitionStore) HasCommittedLogGeneration(ctx context.Context, partition uint32, logGeneration uint64) (bool, error) {
+	response, err := c.etcd.ReadKeys(ctx, formatLogGenerationKey(partition, logGeneration))
 	return err == nil && len(response.Kvs) > 0, err
 }

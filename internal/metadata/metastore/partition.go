@@ -42,7 +42,7 @@ func (l *Leadership) CreatePartitions(ctx context.Context, partitions ...cluster
 		planned, created = schema.PartitionCounter{NextID: counter.NextID, Token: token}, nil
 		var operations []clientv3.Op
 		for _, partition := range partitions {
-			partition.ID, partition.Epoch = planned.NextID, 1
+			partition.ID, partition.OwnerEpoch = planned.NextID, 1
 			planned.NextID++
 			created = append(created, partition)
 			operations = append(operations, schema.BuildPartitionPuts(partition)...)
@@ -103,7 +103,7 @@ func planPartitionUpdate(key string, stored *mvccpb.KeyValue, requested clusterv
 		return previous, err
 	}
 	if next.Owner != previous.Owner || next.OwnerLease != previous.OwnerLease {
-		next.Epoch++
+		next.OwnerEpoch++
 	}
 	next.Revision = 0
 	return next, etcdclient.CheckRevision(key, stored, requested.Revision)
@@ -119,11 +119,11 @@ func (l *Leadership) DeletePartition(ctx context.Context, partition clusterview.
 		}
 		return []clientv3.Op{
 			clientv3.OpDelete(key),
-			clientv3.OpDelete(schema.FormatPartitionKey(schema.EpochPrefix, partition.ID)),
+			clientv3.OpDelete(schema.FormatPartitionKey(schema.OwnerEpochPrefix, partition.ID)),
 			clientv3.OpDelete(schema.FormatPartitionKey(schema.PositionPrefix, partition.ID)),
 			clientv3.OpDelete(schema.FormatPartitionKey(confirmedClaimsPrefix, partition.ID)),
 			clientv3.OpDelete(schema.FormatPartitionKey(claimedPositionPrefix, partition.ID)),
-			clientv3.OpDelete(formatGenerationPrefix(partition.ID), clientv3.WithPrefix()),
+			clientv3.OpDelete(formatLogGenerationPrefix(partition.ID), clientv3.WithPrefix()),
 		}, etcdclient.CheckRevision(key, current[key], partition.Revision)
 	})
 	return err

@@ -10,8 +10,8 @@ import (
 
 // RecordSwapper reads records, and writes them during a term of the controller.
 type RecordSwapper interface {
-	GetRecord(ctx context.Context, name string) (Record, error)
-	SwapRecord(ctx context.Context, record Record) (Record, error)
+	GetRecord(ctx context.Context, name string) (StateRecord, error)
+	SwapRecord(ctx context.Context, record StateRecord) (StateRecord, error)
 }
 
 // EnsureStorageID returns the cluster's storage ID, and creates it if there is none.

@@ -40,9 +40,9 @@ var testTenantValue = schema.EncodeValue(storedTenant{Limits: tenant.DefaultLimi
 
 func TestCacheWritesOnlyTheChangedTenant(t *testing.T) {
 	cache, partitionKey := newTestCache(t), schema.FormatPartitionKey(schema.PartitionPrefix, 7)
-	base := saveChange(t, cache, buildLargeView(), partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, Epoch: 1}))
+	base := saveChange(t, cache, buildLargeView(), partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, OwnerEpoch: 1}))
 	view := saveChange(t, cache, base, schema.TenantPrefix+"acme", testTenantValue)
-	saveChange(t, cache, view, partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, Epoch: 2}))
+	saveChange(t, cache, view, partitionKey, schema.EncodePartition(clusterview.Partition{ID: 7, OwnerEpoch: 2}))
 	require.Less(t, cache.logSize, 1000)
 	for _, suffix := range []string{viewLogSuffix, viewUpdateSuffix} {
 		data, err := os.ReadFile(cache.path + suffix)

@@ -149,7 +149,7 @@ func (w *Watcher) CheckCaughtUp() error {
 	return nil
 }
 
-// pollPeers queries a sample of the nodes. It queries all of them while this node is catching up, or if the sample has no witness.
+// pollPeers queries a sample of the nodes. It queries all of them while this node is catching up, or if the sample has no authoritative peer.
 func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 	// The metastore's members have no view.
 	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n clusterview.Node) bool { return n.Role == clusterview.MemberRole || n.Name == p.node.Name })
@@ -157,16 +157,16 @@ func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 	if !p.views.isCatchingUp.Load() && p.copyFromNewest(ctx, peers[:min(len(peers), peerPollCount)], timeout) {
 		return
 	}
-	hasWitness := p.copyFromNewest(ctx, peers, timeout)
+	hasAuthoritativePeer := p.copyFromNewest(ctx, peers, timeout)
 	p.views.mutex.Lock()
 	defer p.views.mutex.Unlock()
-	if hasWitness && p.views.IsSilent() { // A view that was loaded meanwhile needs verifyStore.
+	if hasAuthoritativePeer && p.views.IsSilent() { // A view that was loaded meanwhile needs verifyStore.
 		p.views.isCatchingUp.Store(false)
 	}
 }
 
 // copyFromNewest copies the newest view of the peers that answer within timeout. It reports whether that succeeded and they
-// include a witness: a node that has read the metastore since its start, or a queue node, without which nothing is ingested.
+// include an authoritative peer: a node that has read the metastore since its start, or a queue node, without which nothing is ingested.
 func (p *Peers) copyFromNewest(ctx context.Context, peers []clusterview.Node, timeout time.Duration) bool {
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -176,19 +176,19 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []clusterview.Node, ti
 		group.Go(func() { responses[index], _ = getTenantsRevision.Call(pollContext, p.node.RPC, peer.URL, &struct{}{}) }) // The next poll retries.
 	}
 	group.Wait()
-	newestURL, newestRevision, hasWitness := "", max(p.getViewRevision(), p.equalRevision.Load()), false
+	newestURL, newestRevision, hasAuthoritativePeer := "", max(p.getViewRevision(), p.equalRevision.Load()), false
 	for index, response := range responses {
 		if response == nil {
 			continue
 		}
-		hasWitness = hasWitness || response.HasLoaded || peers[index].Role == clusterview.QueueRole
+		hasAuthoritativePeer = hasAuthoritativePeer || response.HasLoaded || peers[index].Role == clusterview.QueueRole
 		if response.Revision > newestRevision {
 			newestURL, newestRevision = peers[index].URL, response.Revision
 		}
 	}
 	ctx, cancel = context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
-	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasWitness
+	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasAuthoritativePeer
 }
 
 // getViewRevision returns a revision up to which the view has every change of tenants and keys.

@@ -8,10 +8,10 @@ type Entry struct {
 	// Revision is the revision of the transaction that added the entry.
 	Revision int64
 	// Removed holds the items that compaction, retention or tenant deletion has removed. The entry is deleted together
-	// with its last item that is live or held.
+	// with its last item that is live or soft-deleted.
 	Removed ItemSet
-	// Held is the removed segments whose bytes are kept, so that compaction can restore them. It is nil if there is none.
-	Held ItemSet
+	// SoftDeleted is the removed segments whose bytes are kept, so that compaction can restore them. It is nil if there is none.
+	SoftDeleted ItemSet
 }
 
 // NewEntry returns the entry of a pack committed at revision. It sets the revisions of a writer's segments in pack.
@@ -33,10 +33,10 @@ func (e Entry) LiveSegments(yield func(int, *Segment) bool) {
 	}
 }
 
-// StoredSegments iterates over the segments that are live or held, with their item indexes.
+// StoredSegments iterates over the segments that are live or soft-deleted, with their item indexes.
 func (e Entry) StoredSegments(yield func(int, *Segment) bool) {
 	for index := range e.Segments {
-		if (!e.Removed.Contains(index) || e.Held.Contains(index)) && !yield(index, &e.Segments[index]) {
+		if (!e.Removed.Contains(index) || e.SoftDeleted.Contains(index)) && !yield(index, &e.Segments[index]) {
 			return
 		}
 	}
@@ -69,10 +69,10 @@ type EntryChange struct {
 	// Pack, if set, adds the entry with the given Revision. If the entry exists, only its locations and tier differ.
 	Pack     *Pack
 	Revision int64
-	// ReturnsHeldRows means that Pack was added by a swap with [Swap.ReturnsHeldRows]. Only a watch sets it.
-	ReturnsHeldRows bool
-	// Removed, if set, replaces the entry's removed items with a superset, and Held then replaces its held items.
-	Removed, Held ItemSet
+	// RestoresSoftDeletedRows means that Pack was added by a swap with [Swap.RestoresSoftDeletedRows]. Only a watch sets it.
+	RestoresSoftDeletedRows bool
+	// Removed, if set, replaces the entry's removed items with a superset, and SoftDeleted then replaces its soft-deleted items.
+	Removed, SoftDeleted ItemSet
 	// IsDeleted deletes the entry.
 	IsDeleted bool
 }

@@ -63,7 +63,7 @@ func TestEntryFormatsMatchGoldenBytes(t *testing.T) {
 	}
 }
 
-func TestDecodePackRejectsDamage(t *testing.T) {
+func TestDecodePackRejectsCorruption(t *testing.T) {
 	value := EncodePack(newGoldenPack())
 	for index := range value {
 		_, err := DecodePack(goldenObject, value[:index])
@@ -93,16 +93,16 @@ func FuzzDecodeEntryValues(f *testing.F) {
 func TestItemSetRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		items := rapid.SliceOfDistinct(rapid.IntRange(0, 300), rapid.ID).Draw(t, "items")
-		var set, held ItemSet
+		var set, softDeleted ItemSet
 		for _, item := range items {
 			if set.Add(item); rapid.Bool().Draw(t, "is held") {
-				held.Add(item)
+				softDeleted.Add(item)
 			}
 		}
-		decoded, decodedHeld, err := DecodeRemovedItems(EncodeRemovedItems(set, held))
+		decoded, decodedSoftDeleted, err := DecodeRemovedItems(EncodeRemovedItems(set, softDeleted))
 		require.NoError(t, err)
 		require.Equal(t, set, decoded)
-		require.Equal(t, held, decodedHeld)
+		require.Equal(t, softDeleted, decodedSoftDeleted)
 		require.Equal(t, len(items), decoded.Count())
 	})
 }

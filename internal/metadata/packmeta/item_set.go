@@ -41,11 +41,11 @@ func (s ItemSet) Count() int {
 	return count
 }
 
-// EncodeRemovedItems stores sets as runs, because compaction removes ranges of tenants. An empty run precedes the held items.
-func EncodeRemovedItems(removed, held ItemSet) []byte {
+// EncodeRemovedItems stores sets as runs, because compaction removes ranges of tenants. An empty run precedes the soft-deleted items.
+func EncodeRemovedItems(removed, softDeleted ItemSet) []byte {
 	b := appendRuns([]byte{frame.Version}, removed)
-	if held.Count() > 0 {
-		b = appendRuns(append(b, 0, 0), held)
+	if softDeleted.Count() > 0 {
+		b = appendRuns(append(b, 0, 0), softDeleted)
 	}
 	return frame.AppendChecksum(b)
 }
@@ -68,7 +68,7 @@ func appendRuns(b []byte, set ItemSet) []byte {
 }
 
 // DecodeRemovedItems is the inverse of EncodeRemovedItems.
-func DecodeRemovedItems(value []byte) (removed, held ItemSet, err error) {
+func DecodeRemovedItems(value []byte) (removed, softDeleted ItemSet, err error) {
 	set := &removed
 	d := frame.NewDecoder(value)
 	for end := uint64(0); d.HasMore(); {
@@ -77,12 +77,12 @@ func DecodeRemovedItems(value []byte) (removed, held ItemSet, err error) {
 			return nil, nil, fmt.Errorf("run of %d items at %d after item %d exceeds the limit of %d", length, gap, end, maxItemCount)
 		}
 		if length == 0 {
-			set, end = &held, 0
+			set, end = &softDeleted, 0
 		}
 		for end += gap; length > 0; length-- {
 			set.Add(int(end))
 			end++
 		}
 	}
-	return removed, held, d.Finish()
+	return removed, softDeleted, d.Finish()
 }

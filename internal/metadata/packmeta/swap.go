@@ -20,14 +20,14 @@ type Swap struct {
 	Update []*Pack
 	// Trim maps each entry that keeps some items to all of its removed items.
 	Trim map[string]ItemSet
-	// Held maps an entry of Trim to all of its held items.
-	Held map[string]ItemSet
+	// SoftDeleted maps an entry of Trim to all of its soft-deleted items.
+	SoftDeleted map[string]ItemSet
 	// Delete lists the entries that lose their last item. The swap records them as garbage.
 	Delete []ReplacedObject
 	// DeletedTenants describes Delete. It must be nil below cluster version 3.
 	DeletedTenants *GarbageTenants
-	// ReturnsHeldRows means that the rows of Add were not visible before, although they are in no new commit.
-	ReturnsHeldRows bool
+	// RestoresSoftDeletedRows means that the rows of Add were not visible before, although they are in no new commit.
+	RestoresSoftDeletedRows bool
 }
 
 // ReplacedObject is an object whose entry a swap has deleted.

@@ -38,10 +38,10 @@ func findFirstUncommitted(ctx context.Context, store metastore.PartitionStore, q
 		if err != nil {
 			return position, err
 		}
-		if isCommitted, err := store.HasCommittedGeneration(ctx, partition, result.Generation); !isCommitted {
+		if isCommitted, err := store.HasCommittedLogGeneration(ctx, partition, result.LogGeneration); !isCommitted {
 			return position, err
 		}
-		position = result.GenerationEnd
+		position = result.LogGenerationEnd
 	}
 	return position, nil
 }

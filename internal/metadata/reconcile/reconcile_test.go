@@ -44,7 +44,7 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 		for committed != end {
 			result, err := records.Read(ctx, queue.ReadRequest{Partition: id, From: committed})
 			require.NoError(t, err)
-			advance := metastore.Advance{Partition: id, Epoch: 1, Previous: clusterview.Position(committed), Next: clusterview.Position(result.Next), Generation: result.Generation}
+			advance := metastore.Advance{Partition: id, OwnerEpoch: 1, Previous: clusterview.Position(committed), Next: clusterview.Position(result.Next), LogGeneration: result.LogGeneration}
 			_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
 			require.NoError(t, err)
 			committed = result.Next
@@ -56,7 +56,7 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 		positions, err := client.GetPositions(ctx, id)
 		require.NoError(t, err)
 		require.Equal(t, clusterview.Position(expected), positions[id])
-		_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: id, Epoch: 1, Previous: positions[id], Next: clusterview.Position(end)}}})
+		_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: id, OwnerEpoch: 1, Previous: positions[id], Next: clusterview.Position(end)}}})
 		require.ErrorIs(t, err, metaapi.ErrFenced, "a delayed commit of the lost history")
 		view, err := client.LoadView(ctx)
 		require.NoError(t, err)

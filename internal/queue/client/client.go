@@ -56,7 +56,7 @@ func (c *Client) Trim(ctx context.Context, partition uint32, position queue.Posi
 
 // RaiseFloor implements queue.Client.
 func (c *Client) RaiseFloor(ctx context.Context, partition uint32, floor uint64) (queue.Status, error) {
-	backlog, err := c.callLeader(ctx, "raise the floor of", wire.Request{Operation: wire.OperationRaiseFloor, Partition: partition, Reference: queue.Reference{Epoch: floor}})
+	backlog, err := c.callLeader(ctx, "raise the floor of", wire.Request{Operation: wire.OperationRaiseFloor, Partition: partition, Reference: queue.Reference{PayloadEpoch: floor}})
 	return backlog.Status, err
 }
 

@@ -51,7 +51,7 @@ func (c *Client) Read(ctx context.Context, request queue.ReadRequest) (queue.Rea
 				fmt.Errorf("read partition %d from offset %d: %w", request.Partition, request.From.Offset, err)
 		}
 		if len(records) > 0 || reply.Status.Sealed || request.MaxWait > 0 && time.Since(start) >= request.MaxWait {
-			return queue.ReadResult{Records: records, Next: reply.Next, Generation: reply.Generation, GenerationEnd: reply.GenerationEnd, Status: reply.Status}, nil
+			return queue.ReadResult{Records: records, Next: reply.Next, LogGeneration: reply.LogGeneration, LogGenerationEnd: reply.LogGenerationEnd, Status: reply.Status}, nil
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply, al
 	records := make([]queue.Record, len(reply.RecordSizes))
 	for i, size := range reply.RecordSizes {
 		payload := data[:size:size]
-		records[i] = queue.Record{Offset: position.Offset, Payload: payload, Next: position.MixGeneration(reply.Generation).Advance(payload)}
+		records[i] = queue.Record{Offset: position.Offset, Payload: payload, Next: position.MixLogGeneration(reply.LogGeneration).Advance(payload)}
 		data, position = data[size:], records[i].Next
 	}
 	if position != reply.Next {

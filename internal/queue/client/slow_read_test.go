@@ -21,7 +21,7 @@ func TestPayloadTransferTimesOutOnlyWithoutProgress(t *testing.T) {
 			result := make(chan error, 1)
 			go func() {
 				stream := &readStream{socket: client, reader: wire.NewReader(client)}
-				reply := wire.Reply{RecordSizes: []uint32{uint32(len(payload))}, Next: queue.Position{}.MixGeneration(0).Advance(payload)}
+				reply := wire.Reply{RecordSizes: []uint32{uint32(len(payload))}, Next: queue.Position{}.MixLogGeneration(0).Advance(payload)}
 				_, err := stream.readPayloads(queue.Position{}, &reply, func(size int) []byte { return make([]byte, size) })
 				result <- err
 				_ = client.Close()

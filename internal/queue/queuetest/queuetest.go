@@ -35,9 +35,9 @@ type partitionState struct {
 	status  queue.Status
 	records []queue.Record // the records from status.Trimmed to status.End
 	// generations has the generation of each record, by offset.
-	generations map[uint64]uint64
-	generation  uint64
-	floor       uint64
+	logGenerations map[uint64]uint64
+	logGeneration  uint64
+	floor          uint64
 	// referencedBytes has the queue.Reference.Bytes of each record, by offset.
 	referencedBytes map[uint64]int
 	deleted         bool
@@ -84,12 +84,12 @@ func (q *Queue) SavePartition(partition uint32) (rollBack func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	p := q.getPartitionLocked(partition)
-	status, records, generations := p.status, slices.Clone(p.records), maps.Clone(p.generations)
+	status, records, logGenerations := p.status, slices.Clone(p.records), maps.Clone(p.logGenerations)
 	return func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		p.status, p.records, p.generations = status, slices.Clone(records), maps.Clone(generations)
-		p.generation++
+		p.status, p.records, p.logGenerations = status, slices.Clone(records), maps.Clone(logGenerations)
+		p.logGeneration++
 	}
 }
 
@@ -125,12 +125,12 @@ func (q *Queue) AppendPointer(ctx context.Context, partition uint32, _ string, p
 		if p.status.Sealed {
 			return queue.ErrSealed
 		}
-		if reference.Epoch != 0 && (p.floor == 0 || reference.Epoch < p.floor) {
+		if reference.PayloadEpoch != 0 && (p.floor == 0 || reference.PayloadEpoch < p.floor) {
 			return queue.ErrPointerRefused
 		}
 		p.referencedBytes[p.status.End.Offset] = int(reference.Bytes)
-		record := queue.Record{Offset: p.status.End.Offset, Payload: bytes.Clone(payload), Next: p.status.End.MixGeneration(p.generation).Advance(payload)}
-		p.records, p.generations[record.Offset] = append(p.records, record), p.generation
+		record := queue.Record{Offset: p.status.End.Offset, Payload: bytes.Clone(payload), Next: p.status.End.MixLogGeneration(p.logGeneration).Advance(payload)}
+		p.records, p.logGenerations[record.Offset] = append(p.records, record), p.logGeneration
 		p.status.End = record.Next
 		p.status.BacklogBytes += int64(p.countBytes(record))
 		return nil
@@ -252,7 +252,7 @@ func (q *Queue) getPartitionLocked(id uint32) *partitionState {
 	p := q.partitions[id]
 	if p == nil {
 		leader := queue.Leader{Name: fmt.Sprintf("queue-%d", id%queue.ReplicaCount), Responsive: true}
-		p = &partitionState{leader: leader, generations: map[uint64]uint64{}, referencedBytes: map[uint64]int{}, changed: make(chan struct{})}
+		p = &partitionState{leader: leader, logGenerations: map[uint64]uint64{}, referencedBytes: map[uint64]int{}, changed: make(chan struct{})}
 		q.partitions[id] = p
 	}
 	return p
@@ -284,9 +284,9 @@ func (p *partitionState) readRecords(request queue.ReadRequest) (queue.ReadResul
 		return result, err
 	}
 	records, size := p.records[request.From.Offset-p.status.Trimmed.Offset:], 0
-	result.Generation, result.GenerationEnd = p.generations[request.From.Offset], p.status.End
-	if count := slices.IndexFunc(records, func(r queue.Record) bool { return p.generations[r.Offset] != result.Generation }); count > 0 {
-		records, result.GenerationEnd = records[:count], records[count-1].Next
+	result.LogGeneration, result.LogGenerationEnd = p.logGenerations[request.From.Offset], p.status.End
+	if count := slices.IndexFunc(records, func(r queue.Record) bool { return p.logGenerations[r.Offset] != result.LogGeneration }); count > 0 {
+		records, result.LogGenerationEnd = records[:count], records[count-1].Next
 	}
 	chargedBytes := 0
 	for _, record := range records {

@@ -10,8 +10,8 @@ import (
 
 func TestExhaustedMembersRejoinOneAtATimeWithAHigherBudget(t *testing.T) {
 	s, model := startScenario(t, Config{})
-	restartFollowers := func(segmentCount int64) {
-		s.walOptions.MaxBytes = segmentCount * s.walOptions.SegmentBytes
+	restartFollowers := func(logFileCount int64) {
+		s.walOptions.MaxBytes = logFileCount * s.walOptions.LogFileBytes
 		for _, follower := range s.nodes[1:] {
 			follower.crash(false)
 			follower.start()

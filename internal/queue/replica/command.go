@@ -64,7 +64,7 @@ func (c command) encode() []byte {
 	case commandSeal:
 		return wire.AppendBytes(encoded, c.sealPayload)
 	case commandPointer:
-		return wire.AppendUints(encoded, c.tenantHash, c.reference.Epoch, uint64(c.reference.Bytes))
+		return wire.AppendUints(encoded, c.tenantHash, c.reference.PayloadEpoch, uint64(c.reference.Bytes))
 	case commandRaiseFloor:
 		return wire.AppendUints(encoded, c.floor)
 	default:
@@ -91,7 +91,7 @@ func decodeCommand(encoded []byte) command {
 	case commandSeal:
 		c.sealPayload = d.ReadBytes()
 	case commandPointer:
-		c.tenantHash, c.reference = d.ReadUint(), queue.Reference{Epoch: d.ReadUint(), Bytes: d.ReadUint32()}
+		c.tenantHash, c.reference = d.ReadUint(), queue.Reference{PayloadEpoch: d.ReadUint(), Bytes: d.ReadUint32()}
 	case commandRaiseFloor:
 		c.floor = d.ReadUint()
 	default:

@@ -25,7 +25,7 @@ type transmission struct {
 // transmissionKey is equal in a message and its retransmissions.
 type transmissionKey struct {
 	kind             Kind
-	roster           Roster
+	incarnations     Incarnations
 	term             uint64
 	previous, target EntryID
 }
@@ -100,7 +100,7 @@ func (g *group) admitTransmission(member int, message *Message) bool {
 	if !hasPayload(message.Entries) {
 		return true
 	}
-	key := transmissionKey{kind: message.Kind, roster: message.Roster, term: message.Term, previous: message.Previous, target: message.Target}
+	key := transmissionKey{kind: message.Kind, incarnations: message.Incarnations, term: message.Term, previous: message.Previous, target: message.Target}
 	if last, p := &g.transmissions[member], g.peers[member]; last.key == key && p.isInTransit(last.sendTick) {
 		g.node.sendProbe(p, false) // Its delivery shows that an unanswered message was lost.
 		return false

@@ -43,8 +43,8 @@ func (g *group) tick() {
 	for member := range g.joiners {
 		g.joiners[member].tick()
 	}
-	if g.gate != nil {
-		g.tickGate()
+	if g.rejoinCheck != nil {
+		g.tickRejoinCheck()
 	}
 	if g.raft == nil {
 		return
@@ -76,9 +76,9 @@ func (g *group) probeForDeletion() {
 	}
 }
 
-// isReachable reports that the member's node is live and that its replica is not gated.
+// isReachable reports that the member's node is live and that its replica is not rejoining.
 func (g *group) isReachable(member int) bool {
-	return g.peers[member].isLive() && !g.joiners[member].isGated()
+	return g.peers[member].isLive() && !g.joiners[member].isRejoining()
 }
 
 func (g *group) hasUsableLeader() bool {

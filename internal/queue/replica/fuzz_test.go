@@ -47,7 +47,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	})
 }
 
-// FuzzReplayRecords replays a list of metadata, as if each had a valid checksum. The node must refuse it or start gated.
+// FuzzReplayRecords replays a list of metadata, as if each had a valid checksum. The node must refuse it or start in the rejoin check.
 func FuzzReplayRecords(f *testing.F) {
 	const name = "0000000000000001.wal"
 	content, err := os.ReadFile(filepath.Join("testdata", "v1", name))
@@ -57,7 +57,7 @@ func FuzzReplayRecords(f *testing.F) {
 	_, _ = file.WriteAt(content, 0)
 	for _, disk := range []*waltest.FileSystem{released, generateGoldenDisk()} {
 		var seed []byte
-		log, err := wal.Open(disk, wal.Options{}, func(record wal.Record) error {
+		log, err := wal.Open(disk, wal.Options{}, func(record wal.RecoveredRecord) error {
 			seed = wire.AppendBytes(seed, record.Metadata)
 			return nil
 		})

@@ -22,7 +22,7 @@ const (
 // group is this node's replica of one partition. Members are identified by their index.
 //
 // A replica goes through three stages after every start:
-//  1. Gated (gate != nil): it ignores Raft entirely.
+//  1. Rejoining (rejoinCheck != nil): it ignores Raft entirely.
 //  2. Catching up (appliedIndex < catchUpIndex): it accepts entries, but neither votes nor campaigns.
 //  3. Voter.
 //
@@ -40,10 +40,10 @@ type group struct {
 	isRemoved bool
 
 	// The durable state. hasJoined is set once the replica has been a voter on this disk.
-	term, vote uint64
-	hasJoined  bool
-	roster     Roster
-	log        entryLog
+	term, vote   uint64
+	hasJoined    bool
+	incarnations Incarnations
+	log          entryLog
 	// lastBatch is the WAL batch of the latest change to the durable state.
 	lastBatch uint64
 	// joinBatch is the WAL batch in which the replica became a voter.
@@ -59,7 +59,7 @@ type group struct {
 	// tentative is nil until the first PlanPrefixRead.
 	tentative *tentativeRecords
 
-	gate         *gate
+	rejoinCheck  *rejoinCheck
 	catchUpIndex uint64
 	joiners      [queue.ReplicaCount]joiner
 
@@ -106,20 +106,20 @@ func (g *group) isVoter() bool { return g.raft != nil && g.catchUpIndex == 0 }
 func (g *group) getLogger() *slog.Logger { return g.node.config.Logger.With("partition", g.id) }
 
 func (g *group) start() {
-	g.enterGate()
-	if g.node.config.DisableRejoinGate {
-		g.roster = Roster{}
+	g.enterRejoinCheck()
+	if g.node.config.DisableRejoinCheck {
+		g.incarnations = Incarnations{}
 		g.startRaft()
 		return
 	}
 	g.sendJoinRequests()
 }
 
-// enterGate starts a new incarnation of the replica, from its log alone.
-func (g *group) enterGate() {
+// enterRejoinCheck starts a new incarnation of the replica, from its log alone.
+func (g *group) enterRejoinCheck() {
 	g.records, g.appliedIndex = newRecordIndex(g.log.base), g.log.base.index
-	g.roster[g.self] = Incarnation{Sequence: g.roster[g.self].Sequence + 1, Nonce: g.node.nonce}
-	g.gate = &gate{source: noMember}
+	g.incarnations[g.self] = Incarnation{Sequence: g.incarnations[g.self].Sequence + 1, Nonce: g.node.nonce}
+	g.rejoinCheck = &rejoinCheck{source: noMember}
 }
 
 // startRaft creates a follower from the current state, in place of any previous Raft instance.
@@ -142,13 +142,13 @@ func (g *group) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("invalid Raft configuration for partition %d: %v", g.id, err))
 	}
-	g.raft, g.gate = rawNode, nil
+	g.raft, g.rejoinCheck = rawNode, nil
 	g.observeLeader(noMember)
 	g.resetElectionTimer()
 }
 
 func (g *group) sendMessage(member int, message *Message) {
-	message.Partition, message.Roster, message.ProbeTick = g.id, g.roster, g.peers[member].receivedProbeTick
+	message.Partition, message.Incarnations, message.ProbeTick = g.id, g.incarnations, g.peers[member].receivedProbeTick
 	if !g.admitTransmission(member, message) {
 		return
 	}
@@ -269,7 +269,7 @@ func (g *group) routeMessage(message *pb.Message) {
 			g.deliverMessage(response)
 		}
 	case message.GetType() == pb.MsgVote:
-		// The gate relies on every term in which votes were requested being durable at the candidate.
+		// The rejoin check relies on every term in which votes were requested being durable at the candidate.
 		g.holdUntilSynced(message)
 	case message.GetType() == pb.MsgApp && len(message.GetEntries()) == 0 && g.dropsEmptyAppends:
 	default:

@@ -56,7 +56,7 @@ func (g *group) balanceLeadership() {
 // abdicateIfStuck asks a follower to campaign when this leader's entries do not commit: they are corrupt, do not arrive, or fit on
 // no follower's disk. A transfer would wait for their replication. An election keeps every committed entry, and discards those.
 func (g *group) abdicateIfStuck() {
-	isDamaged := g.hasUncommittedDamage()
+	isDamaged := g.hasUncommittedCorruption()
 	isStuck := g.appliedIndex == g.timers.previousCommit && g.appliedIndex < g.log.getLastIndex()
 	// The successor needs the third member's vote, and would be no faster if the followers' disks are the cause.
 	if !isDamaged && (!isStuck || !g.areBothOthers(g.canTakeLeadership)) {

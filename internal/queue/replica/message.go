@@ -70,8 +70,8 @@ type Health struct {
 type Message struct {
 	Kind      Kind
 	Partition uint32
-	// Roster is the sender's.
-	Roster Roster
+	// Incarnations is the sender's.
+	Incarnations Incarnations
 
 	RaftType           pb.MessageType
 	Term, Commit       uint64
@@ -117,7 +117,7 @@ func (e *PayloadError) Error() string {
 // It performs I/O and needs no lock. After a failure, buffer is returned unchanged.
 func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadError) {
 	buffer, start := wire.BeginFrame(buffer)
-	buffer = wire.AppendUints(m.Roster.appendEncoded(buffer), uint64(m.Kind), uint64(m.Partition),
+	buffer = wire.AppendUints(m.Incarnations.appendEncoded(buffer), uint64(m.Kind), uint64(m.Partition),
 		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
 		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
 		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding),
@@ -141,7 +141,7 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 func (m *Message) Decode(body []byte) error {
 	d := wire.NewDecoder(body)
 	*m = Message{
-		Roster: readRoster(&d), Kind: Kind(d.ReadUint()), Partition: d.ReadUint32(),
+		Incarnations: readIncarnations(&d), Kind: Kind(d.ReadUint()), Partition: d.ReadUint32(),
 		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
 		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
 		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),

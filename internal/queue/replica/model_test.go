@@ -154,7 +154,7 @@ func (m *partitionModel) consumeRecords(n *simulatedNode) {
 		checkThat(!m.refused[string(payload)], "partition %d stored a refused record", m.partition.ID)
 		checkThat(!m.consumedSet[string(payload)], "partition %d stored a record twice", m.partition.ID)
 		m.consumedSet[string(payload)] = true
-		data, m.consumed, m.position = data[size:], append(m.consumed, payload), m.position.MixGeneration(reply.Generation).Advance(payload)
+		data, m.consumed, m.position = data[size:], append(m.consumed, payload), m.position.MixLogGeneration(reply.LogGeneration).Advance(payload)
 	}
 	checkThat(m.position == reply.Next && len(data) == 0, "partition %d returned a broken checksum chain", m.partition.ID)
 }

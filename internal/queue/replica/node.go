@@ -1,5 +1,5 @@
 // Package replica is the state machine of one queue node: a Raft group per partition, the rejoin
-// gate, and the bookkeeping of one shared WAL.
+// rejoin check, and the bookkeeping of one shared WAL.
 //
 // It performs no I/O, reads no clock and starts no goroutines. Its driver serializes calls to [Node],
 // delivers messages and ticks, writes WAL batches, and reads payloads. Raft entries hold only a short
@@ -43,7 +43,7 @@ type Config struct {
 	Class  queue.Class
 	Output Output
 	Logger *slog.Logger
-	// Random must be seeded differently at each start: it supplies the nonce of the rejoin gate.
+	// Random must be seeded differently at each start: it supplies the nonce of the rejoin check.
 	Random *rand.Rand
 	// MaxInflightBytes bounds the uncommitted payloads, and separately the unsynced WAL bytes.
 	MaxInflightBytes int64
@@ -52,8 +52,8 @@ type Config struct {
 	// AcceptDataLoss lets a partition restart from the remaining log after two members lost their disks, and from the
 	// entries before a corrupt one that no other member has.
 	AcceptDataLoss bool
-	// DisableRejoinGate uses the disk unverified at start, which loses data. It shows that tests can fail.
-	DisableRejoinGate bool
+	// DisableRejoinCheck uses the disk unverified at start, which loses data. It shows that tests can fail.
+	DisableRejoinCheck bool
 	// DisableFairness admits appends in arrival order. It measures what fairness gains.
 	DisableFairness bool
 }
@@ -91,9 +91,9 @@ type Node struct {
 	// damagedTicks is how long some entry has been awaiting repair.
 	damagedTicks       int
 	repairedEntryCount int64
-	// suspectSegments have returned a corrupt payload since their last verification.
-	suspectSegments []uint64
-	// sparseSince has the tick at which each sparse segment was first seen.
+	// suspectLogFiles have returned a corrupt payload since their last verification.
+	suspectLogFiles []uint64
+	// sparseSince has the tick at which each sparse log file was first seen.
 	sparseSince map[uint64]uint64
 
 	metadataBuffer []byte
@@ -114,7 +114,7 @@ func (n *Node) SetPartition(partition queue.Partition) {
 	}
 	g := n.groups[partition.ID]
 	if g == nil {
-		n.rotateFullSegment()
+		n.rotateFullLogFile()
 		g = n.addGroup(partition.ID, partition.Members)
 		g.writeState()
 		g.start()
@@ -128,7 +128,7 @@ func (n *Node) RemovePartitions(getRemoval func(id uint32) queue.Removal) {
 	for _, g := range n.groupList {
 		removal := getRemoval(g.id)
 		if g.isRemoved = removal != queue.RemovalNone; removal == queue.RemovalFinal {
-			n.rotateFullSegment()
+			n.rotateFullLogFile()
 			n.deleteGroup(g)
 		}
 	}
@@ -154,7 +154,7 @@ func (n *Node) deleteGroup(g *group) {
 	n.writeTombstone(g.id)
 	g.truncateLog(g.log.base.index)
 	g.failRequests()
-	g.raft, g.gate = nil, nil
+	g.raft, g.rejoinCheck = nil, nil
 	for _, member := range g.listOthers() {
 		g.peers[member].groupCount--
 		g.sendMessage(member, &Message{Kind: KindDeleted})
@@ -168,7 +168,7 @@ func (n *Node) deleteGroup(g *group) {
 // Tick advances time by TickInterval.
 func (n *Node) Tick() {
 	n.tickCount++
-	n.rotateFullSegment()
+	n.rotateFullLogFile()
 	n.tickPeers()
 	n.tickEgress()
 	n.tickHealth()
@@ -180,7 +180,7 @@ func (n *Node) Tick() {
 
 // HandleMessage processes a message from another node. It does not retain the payloads.
 func (n *Node) HandleMessage(nodeName string, message *Message) {
-	n.rotateFullSegment()
+	n.rotateFullLogFile()
 	if message.Kind == KindHeartbeat {
 		n.handleHeartbeat(n.getPeer(nodeName), message.Health, message.ProbeTick)
 		return
@@ -204,10 +204,10 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 	if member == noMember || member == g.self {
 		return
 	}
-	if g.mergeRoster(&message.Roster); g.isFenced() && message.Kind != KindDeleted {
+	if g.mergeIncarnations(&message.Incarnations); g.isFenced() && message.Kind != KindDeleted {
 		return
 	}
-	isSenderCurrent := message.Roster[member] == g.roster[member]
+	isSenderCurrent := message.Incarnations[member] == g.incarnations[member]
 	switch message.Kind {
 	case KindRaft:
 		if isSenderCurrent {
@@ -216,14 +216,14 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 	case KindDeleted:
 		n.deleteGroup(g)
 	case KindJoinRequest:
-		g.sendLogReport(member) // Its roster has the incarnation that a member with an old disk must exceed.
+		g.sendLogReport(member) // Its Incarnations has the one that a member with an old disk must exceed.
 		if isSenderCurrent {
 			g.handleJoinRequest(member)
 		}
 	case KindCopyRequest:
 		g.handleCopyRequest(member, message)
 	case KindJoinGrant, KindLogReport, KindCopyReply:
-		g.handleGateReply(member, message)
+		g.handleRejoinReply(member, message)
 	case KindRepairRequest:
 		g.handleRepairRequest(member, message)
 	case KindRepairReply:
@@ -280,7 +280,7 @@ func (n *Node) GetStatistics() Statistics {
 		if !g.isVoter() || g.joinBatch > n.syncedBatch {
 			statistics.RejoiningCount++
 		}
-		if g.gate != nil && g.gate.isHalted {
+		if g.rejoinCheck != nil && g.rejoinCheck.isHalted {
 			statistics.HaltedCount++
 		}
 		statistics.DamagedEntryCount += len(g.damagedEntries)

@@ -21,16 +21,16 @@ const (
 	recordCommit
 )
 
-// rotateFullSegment starts a segment if the current one is full.
+// rotateFullLogFile starts a log file if the current one is full.
 // REQUIRES: no group is in the middle of a change, since all are checkpointed.
-func (n *Node) rotateFullSegment() {
-	if n.wal.IsSegmentFull() {
-		n.startSegment()
+func (n *Node) rotateFullLogFile() {
+	if n.wal.IsLogFileFull() {
+		n.startLogFile()
 	}
 }
 
-func (n *Node) startSegment() {
-	n.wal.StartSegment()
+func (n *Node) startLogFile() {
+	n.wal.StartLogFile()
 	for _, g := range n.groupList {
 		n.wal.Append(g.encodeState(), nil, 0)
 		g.writeCommit()
@@ -52,7 +52,7 @@ func (g *group) encodeState() []byte {
 	for _, name := range g.members {
 		metadata = wire.AppendBytes(metadata, name)
 	}
-	g.node.metadataBuffer = wire.AppendUints(g.roster.appendEncoded(metadata), g.log.base.floor)
+	g.node.metadataBuffer = wire.AppendUints(g.incarnations.appendEncoded(metadata), g.log.base.floor)
 	return g.node.metadataBuffer
 }
 

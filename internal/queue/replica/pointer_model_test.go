@@ -12,22 +12,22 @@ import (
 
 // pointerModel holds the acknowledged pointers and floors of a partition.
 type pointerModel struct {
-	epoch            uint64
-	pointers, floors []epochEnd
+	payloadEpoch     uint64
+	pointers, floors []payloadEpochEnd
 }
 
-type epochEnd struct{ epoch, endOffset uint64 }
+type payloadEpochEnd struct{ payloadEpoch, endOffset uint64 }
 
 // runPointerStep raises the floor, or appends a pointer whose epoch is around it.
 func (m *partitionModel) runPointerStep(n *simulatedNode) {
 	p := &m.pointers
 	request, acknowledged := wire.Request{Operation: wire.OperationRaiseFloor}, &p.floors
 	if m.simulator.drawBool(0.1) {
-		p.epoch++
-		request.Reference.Epoch = p.epoch + 1
+		p.payloadEpoch++
+		request.Reference.PayloadEpoch = p.payloadEpoch + 1
 	} else {
 		request.Operation, request.Payload, acknowledged = wire.OperationAppend, m.generatePayload(8), &p.pointers
-		request.Reference = queue.Reference{Epoch: max(p.epoch+m.simulator.random.Uint64N(3), 1), Bytes: 500}
+		request.Reference = queue.Reference{PayloadEpoch: max(p.payloadEpoch+m.simulator.random.Uint64N(3), 1), Bytes: 500}
 	}
 	m.sendRequest(n, request, func(reply *wire.Reply) {
 		if request.Payload != nil {
@@ -36,10 +36,10 @@ func (m *partitionModel) runPointerStep(n *simulatedNode) {
 		if reply.Code != wire.CodeOK {
 			return
 		}
-		*acknowledged = append(*acknowledged, epochEnd{request.Reference.Epoch, reply.Status.End.Offset})
+		*acknowledged = append(*acknowledged, payloadEpochEnd{request.Reference.PayloadEpoch, reply.Status.End.Offset})
 		for _, floor := range p.floors {
 			for _, pointer := range p.pointers {
-				if pointer.epoch < floor.epoch {
+				if pointer.payloadEpoch < floor.payloadEpoch {
 					checkThat(pointer.endOffset <= floor.endOffset, "partition %d accepted a pointer below its floor", m.partition.ID)
 				}
 			}

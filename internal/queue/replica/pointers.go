@@ -2,16 +2,18 @@ package replica
 
 import "github.com/zorvane/zorvane/internal/queue/wire"
 
-// acceptsEpoch is false for every epoch until the first floor is set, because a new or emptied partition cannot know which
+// acceptsPayloadEpoch is false for every epoch until the first floor is set, because a new or emptied partition cannot know which
 // epochs have been collected.
-func (r *recordIndex) acceptsEpoch(epoch uint64) bool { return r.floor != 0 && epoch >= r.floor }
+func (r *recordIndex) acceptsPayloadEpoch(payloadEpoch uint64) bool {
+	return r.floor != 0 && payloadEpoch >= r.floor
+}
 
 // admitPointer returns the command for a pointer that is about to be proposed. The floor is checked again when it is applied.
 func (g *group) admitPointer(request *wire.Request) (command, wire.Code) {
 	switch {
 	case request.UploadID != 0:
 		return command{}, wire.CodeTooLarge
-	case !g.records.acceptsEpoch(request.Reference.Epoch), g.node.referencedBytes > g.node.config.MaxReferencedBytes:
+	case !g.records.acceptsPayloadEpoch(request.Reference.PayloadEpoch), g.node.referencedBytes > g.node.config.MaxReferencedBytes:
 		return command{}, wire.CodePointerRefused
 	default:
 		return command{kind: commandPointer, reference: request.Reference}, wire.CodeOK

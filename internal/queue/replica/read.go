@@ -56,9 +56,9 @@ func (n *Node) PlanRead(partition uint32, from queue.Position, maxBytes int64) (
 	var payloads []EntryReference
 	offset, endOffset := from.Offset, g.records.getEndOffset()
 	if offset < endOffset {
-		reply.Generation, endOffset = g.findGeneration(offset)
+		reply.LogGeneration, endOffset = g.findLogGeneration(offset)
 	}
-	reply.GenerationEnd = g.records.getPosition(endOffset)
+	reply.LogGenerationEnd = g.records.getPosition(endOffset)
 	for ; offset < min(endOffset, from.Offset+maxReadRecordCount); offset++ {
 		if offset > from.Offset && g.records.countBytes(from.Offset, offset+1) > maxBytes {
 			break

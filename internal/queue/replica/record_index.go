@@ -99,7 +99,7 @@ func (r *recordIndex) applyCommand(entry EntryID, c command, extent wal.Extent) 
 	case commandRecord:
 		return r.appendRecord(entry, extent.Size, extent.Checksum, 0)
 	case commandPointer:
-		if !r.acceptsEpoch(c.reference.Epoch) {
+		if !r.acceptsPayloadEpoch(c.reference.PayloadEpoch) {
 			return wire.CodePointerRefused
 		}
 		return r.appendRecord(entry, extent.Size, extent.Checksum, c.reference.Bytes)
@@ -129,7 +129,7 @@ func (r *recordIndex) appendRecord(entry EntryID, size, checksum, referencedByte
 	end := r.getEndOffset()
 	r.boundaries = append(r.boundaries, boundary{
 		entryIndex:      entry.Index,
-		checksum:        r.getPosition(end).MixGeneration(entry.getGeneration()).AdvanceByChecksum(int(size), checksum).Checksum,
+		checksum:        r.getPosition(end).MixLogGeneration(entry.getLogGeneration()).AdvanceByChecksum(int(size), checksum).Checksum,
 		payloadBytes:    r.getBoundary(end).payloadBytes + int64(size),
 		referencedBytes: r.getBoundary(end).referencedBytes + int64(referencedBytes),
 	})

@@ -13,16 +13,16 @@ import (
 )
 
 // recoveredPartition collects the records of one partition. Entries are keyed by index, because
-// relocation and the reclaiming of segments leave them out of order and with temporary gaps.
+// relocation and the reclaiming of log files leave them out of order and with temporary gaps.
 type recoveredPartition struct {
-	hasState   bool
-	members    [queue.ReplicaCount]string
-	term, vote uint64
-	hasJoined  bool
-	roster     Roster
-	base       logBase
-	commit     uint64
-	entries    map[uint64]recoveredEntry
+	hasState     bool
+	members      [queue.ReplicaCount]string
+	term, vote   uint64
+	hasJoined    bool
+	incarnations Incarnations
+	base         logBase
+	commit       uint64
+	entries      map[uint64]recoveredEntry
 	// maxIndex is at least the highest key of entries.
 	maxIndex uint64
 }
@@ -36,8 +36,8 @@ type recoveredEntry struct {
 // Open recovers a node from the WAL in fileSystem. This is the only function of the package that
 // performs I/O by itself. The driver owns the returned log.
 //
-// Each replica gets the longest prefix of its log that is provably contiguous. Whatever damage or
-// rollback removed is restored by the rejoin gate, which every replica passes after every start.
+// Each replica gets the longest prefix of its log that is provably contiguous. Whatever corruption or
+// rollback removed is restored by the rejoin check, which every replica passes after every start.
 func Open(config Config, fileSystem wal.FileSystem, options wal.Options) (*Node, *wal.Log, error) {
 	n := &Node{
 		config:     config,
@@ -49,7 +49,7 @@ func Open(config Config, fileSystem wal.FileSystem, options wal.Options) (*Node,
 	}
 	partitions := map[uint32]*recoveredPartition{}
 	var err error
-	n.wal, err = wal.Open(fileSystem, options, func(record wal.Record) error { return n.replayRecord(partitions, record) })
+	n.wal, err = wal.Open(fileSystem, options, func(record wal.RecoveredRecord) error { return n.replayRecord(partitions, record) })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,14 +64,14 @@ func Open(config Config, fileSystem wal.FileSystem, options wal.Options) (*Node,
 		}
 		n.addGroup(id, recovered.members).restore(recovered)
 	}
-	n.startSegment()
+	n.startLogFile()
 	for _, g := range n.groupList {
 		g.start()
 	}
 	return n, n.wal, nil
 }
 
-func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wal.Record) error {
+func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wal.RecoveredRecord) error {
 	d := wire.NewDecoder(record.Metadata)
 	recordType, id := d.ReadUint(), d.ReadUint32()
 	p := partitions[id]
@@ -88,7 +88,7 @@ func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wa
 			p.members[i] = string(d.ReadBytes())
 		}
 		if !d.IsEmpty() {
-			p.roster = readRoster(&d)
+			p.incarnations = readIncarnations(&d)
 		}
 		if !d.IsEmpty() {
 			p.base.floor = d.ReadUint()
@@ -119,7 +119,7 @@ func (p *recoveredPartition) truncateEntries(lastIndex uint64) {
 
 func (g *group) restore(recovered *recoveredPartition) {
 	g.term, g.vote, g.hasJoined, g.log.base = recovered.term, recovered.vote, recovered.hasJoined, recovered.base
-	g.roster = recovered.roster
+	g.incarnations = recovered.incarnations
 	for {
 		last := g.log.getLastID()
 		entry, exists := recovered.entries[last.Index+1]

@@ -26,21 +26,21 @@ func (n *Node) ReportReadFailure(reference EntryReference, err error) {
 	if _, isDamaged := g.damagedEntries[reference.Index]; isDamaged {
 		return
 	}
-	if !slices.Contains(n.suspectSegments, reference.Extent.Segment) {
-		n.suspectSegments = append(n.suspectSegments, reference.Extent.Segment)
+	if !slices.Contains(n.suspectLogFiles, reference.Extent.LogFile) {
+		n.suspectLogFiles = append(n.suspectLogFiles, reference.Extent.LogFile)
 	}
 	if g.markDamaged(reference.Index); len(g.damagedEntries) == 1 {
 		g.requestRepair(reference.Index)
 	}
 }
 
-// PlanVerification returns the other entries of the segments that have returned a corrupt payload. The driver reads each payload and
+// PlanVerification returns the other entries of the log files that have returned a corrupt payload. The driver reads each payload and
 // reports the failures, so that a damaged range is not discovered at one entry per read.
 func (n *Node) PlanVerification() (references []EntryReference) {
-	for _, segment := range n.suspectSegments {
-		references = append(references, n.listIntactEntries(segment)...)
+	for _, logFile := range n.suspectLogFiles {
+		references = append(references, n.listIntactEntries(logFile)...)
 	}
-	n.suspectSegments = nil
+	n.suspectLogFiles = nil
 	return references
 }
 
@@ -52,7 +52,7 @@ func (g *group) markDamaged(index uint64) {
 	g.damagedEntries[index] = struct{}{}
 }
 
-func (g *group) hasUncommittedDamage() bool {
+func (g *group) hasUncommittedCorruption() bool {
 	for index := range g.damagedEntries {
 		if index > g.appliedIndex {
 			return true
@@ -109,12 +109,12 @@ func (g *group) handleRepairReply(reply *Message) {
 	}
 }
 
-// rejoinIfUnrepairable returns a replica to the gate if both other members are running, neither repairs an uncommitted entry, and
-// one of them stays gated. That one may be waiting for a copy of the entry, and only a comparison of the logs can drop it.
+// rejoinIfUnrepairable returns a replica to the rejoin check if both other members are running, neither repairs an uncommitted entry, and
+// one of them stays in the rejoin check. That one may be waiting for a copy of the entry, and only a comparison of the logs can drop it.
 func (g *group) rejoinIfUnrepairable() {
-	isGated := func(member int) bool { return g.joiners[member].isGated() }
+	isRejoining := func(member int) bool { return g.joiners[member].isRejoining() }
 	isLive := func(member int) bool { return g.peers[member].isLive() }
-	if g.raft == nil || !slices.ContainsFunc(g.listOthers(), isGated) || !g.areBothOthers(isLive) || !g.hasUncommittedDamage() {
+	if g.raft == nil || !slices.ContainsFunc(g.listOthers(), isRejoining) || !g.areBothOthers(isLive) || !g.hasUncommittedCorruption() {
 		g.timers.unrepairedTicks = 0
 	} else if g.timers.unrepairedTicks++; g.timers.unrepairedTicks >= rejoinTimeoutTicks {
 		g.timers.unrepairedTicks = 0

@@ -11,7 +11,7 @@ import (
 func TestCorruptUnreplicatedEntryBeforeIntactOnesNeedsNoOperator(t *testing.T) {
 	for _, isLeaderRestarted := range []bool{true, false} {
 		s, model := startScenario(t, Config{})
-		leader := restartWithoutCache(t, s, s.walOptions.SegmentBytes)
+		leader := restartWithoutCache(t, s, s.walOptions.LogFileBytes)
 		s.nodes[1].crash(true)
 		s.nodes[2].crash(true)
 		for range 3 {
@@ -31,9 +31,9 @@ func TestCorruptUnreplicatedEntryBeforeIntactOnesNeedsNoOperator(t *testing.T) {
 	}
 }
 
-// restartWithoutCache returns node 0 once it leads again. It then writes to segment 2, and reads payloads from its disk.
-func restartWithoutCache(t *testing.T, s *simulator, segmentBytes int64) *simulatedNode {
-	s.walOptions = wal.Options{SegmentBytes: segmentBytes, MaxBytes: 32 * segmentBytes, SpareCount: 2}
+// restartWithoutCache returns node 0 once it leads again. It then writes to log file 2, and reads payloads from its disk.
+func restartWithoutCache(t *testing.T, s *simulator, logFileBytes int64) *simulatedNode {
+	s.walOptions = wal.Options{LogFileBytes: logFileBytes, MaxBytes: 32 * logFileBytes, SpareCount: 2}
 	for _, n := range s.nodes {
 		n.crash(false)
 		n.start()
@@ -63,7 +63,7 @@ func TestCorruptCommittedLastEntryIsNotDropped(t *testing.T) {
 	require.ErrorContains(t, leader.node.CheckHealth(), "corrupt")
 }
 
-func TestOneFailedReadRepairsTheWholeSegment(t *testing.T) {
+func TestOneFailedReadRepairsTheWholeLogFile(t *testing.T) {
 	const recordCount = 3000
 	s, model := startScenario(t, Config{})
 	leader := restartWithoutCache(t, s, 1<<20)

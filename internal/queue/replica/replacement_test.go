@@ -102,7 +102,7 @@ func TestReplacedProcessDoesNotDisplaceItsReplacement(t *testing.T) {
 	s.nodes[1].crash(true)
 	old.routes = nil
 	old.node.HandleMessage(s.nodes[2].name, &Message{Kind: KindHeartbeat, Health: Health{HearsRecipient: true}})
-	old.node.HandleMessage(s.nodes[2].name, &Message{Kind: KindLogReport, Roster: replacement.node.groups[0].roster})
+	old.node.HandleMessage(s.nodes[2].name, &Message{Kind: KindLogReport, Incarnations: replacement.node.groups[0].incarnations})
 	s.runTicks(200)
 	require.False(t, old.node.groups[0].isVoter())
 	require.True(t, replacement.node.groups[0].isVoter())

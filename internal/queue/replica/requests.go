@@ -80,7 +80,7 @@ func (n *Node) HandleRequests(connectionID uint64, requests []wire.Request) {
 }
 
 func (n *Node) handleRequest(connectionID uint64, request *wire.Request) {
-	n.rotateFullSegment()
+	n.rotateFullLogFile()
 	from := requester{connectionID: connectionID, requestID: request.ID}
 	g, code := n.findLeadingGroup(request.Partition)
 	isPending := false
@@ -165,10 +165,10 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 		}
 		g.proposeCommand(from, command{kind: commandSeal, sealPayload: request.Payload})
 	case operation == wire.OperationRaiseFloor:
-		if request.Reference.Epoch <= g.records.floor {
+		if request.Reference.PayloadEpoch <= g.records.floor {
 			return wire.CodeOK, false
 		}
-		g.proposeCommand(from, command{kind: commandRaiseFloor, floor: request.Reference.Epoch})
+		g.proposeCommand(from, command{kind: commandRaiseFloor, floor: request.Reference.PayloadEpoch})
 	case operation == wire.OperationDelete:
 		g.proposeCommand(from, command{kind: commandDelete})
 	default:
@@ -180,7 +180,7 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 func (g *group) proposeAppend(from requester, request *wire.Request) wire.Code {
 	code := g.admitAppend(request)
 	entry := command{kind: commandRecord}
-	if code == wire.CodeOK && request.Reference.Epoch != 0 {
+	if code == wire.CodeOK && request.Reference.PayloadEpoch != 0 {
 		entry, code = g.admitPointer(request)
 	} else if code == wire.CodeOK && request.UploadID != 0 {
 		entry, code = g.addFragment(request)

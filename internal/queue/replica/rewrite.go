@@ -1,6 +1,6 @@
 package replica
 
-// relocationDelayTicks lets trims empty a sparse segment for free, which they usually do.
+// relocationDelayTicks lets trims empty a sparse log file for free, which they usually do.
 const relocationDelayTicks = 100
 
 // findEntry returns the entry's group if reference is still its stored copy.
@@ -21,7 +21,7 @@ func (n *Node) canRewrite(references ...EntryReference) bool {
 	return n.wal.CanRewrite(len(references), payloadBytes)
 }
 
-// rewriteEntry stores a new copy of an entry in the current segment.
+// rewriteEntry stores a new copy of an entry in the current log file.
 func (g *group) rewriteEntry(index uint64, payload []byte) {
 	entry := g.log.getEntry(index)
 	extent := g.writeEntry(recordRewrittenEntry, index, MessageEntry{Term: entry.term, Command: entry.command, Extent: entry.extent, Payload: payload})
@@ -31,20 +31,20 @@ func (g *group) rewriteEntry(index uint64, payload []byte) {
 	delete(g.damagedEntries, index)
 }
 
-// PlanRelocation returns the remaining entries of a segment that is mostly trimmed or must be erased, or nil.
+// PlanRelocation returns the remaining entries of a log file that is mostly trimmed or must be erased, or nil.
 // The driver reads each payload and passes it to RelocateEntry, so that a lagging partition pins only its own bytes.
 func (n *Node) PlanRelocation() []EntryReference {
 	usage := n.wal.GetUsage()
 	sparseSince := map[uint64]uint64{}
 	var references []EntryReference
-	for _, segment := range n.wal.ListSegmentsToRelocate() {
-		since, exists := n.sparseSince[segment]
+	for _, logFile := range n.wal.ListLogFilesToRelocate() {
+		since, exists := n.sparseSince[logFile]
 		if !exists {
 			since = n.tickCount
 		}
-		sparseSince[segment] = since
+		sparseSince[logFile] = since
 		if references == nil && (usage.IsUnderPressure || n.tickCount-since >= relocationDelayTicks) {
-			if entries := n.listIntactEntries(segment); n.canRewrite(entries...) {
+			if entries := n.listIntactEntries(logFile); n.canRewrite(entries...) {
 				references = entries
 			}
 		}
@@ -53,11 +53,11 @@ func (n *Node) PlanRelocation() []EntryReference {
 	return references
 }
 
-func (n *Node) listIntactEntries(segment uint64) []EntryReference {
+func (n *Node) listIntactEntries(logFile uint64) []EntryReference {
 	var references []EntryReference
 	for _, g := range n.groupList {
 		for i := range g.log.entries {
-			if g.log.entries[i].extent.Segment != segment {
+			if g.log.entries[i].extent.LogFile != logFile {
 				continue
 			}
 			index := g.log.base.index + 1 + uint64(i)
@@ -69,12 +69,12 @@ func (n *Node) listIntactEntries(segment uint64) []EntryReference {
 	return references
 }
 
-// RelocateEntry copies an entry to the current segment, unless it has changed since PlanRelocation or the disk has no room.
+// RelocateEntry copies an entry to the current log file, unless it has changed since PlanRelocation or the disk has no room.
 func (n *Node) RelocateEntry(reference EntryReference, payload []byte) {
 	if !n.canRewrite(reference) {
 		return
 	}
-	n.rotateFullSegment()
+	n.rotateFullLogFile()
 	if g := n.findEntry(reference); g != nil {
 		g.rewriteEntry(reference.Index, payload)
 	}

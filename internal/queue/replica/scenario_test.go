@@ -14,7 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite the golden WAL segment")
+var updatesGolden = flag.Bool("update", false, "rewrite the golden WAL file")
 
 // startScenario returns a three-node cluster whose only partition is initialized and has one record.
 func startScenario(t *testing.T, config Config) (*simulator, *partitionModel) {
@@ -73,7 +73,7 @@ func TestComparisonCopiesTheNewestLog(t *testing.T) {
 	s.nodes[0].start()
 	s.nodes[1].restartWithEmptyDisk()
 	s.nodes[2].start()
-	for s.nodes[1].node.groups[0].gate != nil || s.nodes[2].node.groups[0].gate != nil {
+	for s.nodes[1].node.groups[0].rejoinCheck != nil || s.nodes[2].node.groups[0].rejoinCheck != nil {
 		s.runStep()
 	}
 	s.nodes[0].crash(true)
@@ -91,7 +91,7 @@ func writeUnreplicatedRecord(t *testing.T, model *partitionModel, leader *simula
 // crashAndCorruptEntry flips a bit in the payload of an entry of partition 0.
 func (n *simulatedNode) crashAndCorruptEntry(index uint64) {
 	extent := n.node.groups[0].log.getEntry(index).extent
-	n.node.groups[0].writeState() // Recovery treats damage in the last batch as a torn write.
+	n.node.groups[0].writeState() // Recovery treats corruption in the last batch as a torn write.
 	n.takeBatch()
 	checkThat(n.log.WriteBatch(n.batch) == nil, "the batch was not written")
 	n.batch.Number = 0
@@ -250,8 +250,8 @@ func TestDiskOfAnotherNodeIsRejected(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to another node")
 }
 
-// TestGoldenSegment recovers a version 1 segment that has every record type and command.
-func TestGoldenSegment(t *testing.T) {
+// TestGoldenLogFile recovers a version 1 log file that has every record type and command.
+func TestGoldenLogFile(t *testing.T) {
 	const name = "0000000000000001.wal"
 	path := filepath.Join("testdata", "v1", name)
 	if *updatesGolden {
@@ -312,10 +312,10 @@ func generateGoldenDisk() *waltest.FileSystem {
 func TestGrantForEarlierStartIsIgnored(t *testing.T) {
 	s, _ := startScenario(t, Config{})
 	n := s.nodes[1]
-	staleGrant := Message{Kind: KindJoinGrant, Roster: n.node.groups[0].roster, Term: 1, Commit: 1}
+	staleGrant := Message{Kind: KindJoinGrant, Incarnations: n.node.groups[0].incarnations, Term: 1, Commit: 1}
 	n.restartWithEmptyDisk()
 	n.node.HandleMessage(s.nodes[0].name, &staleGrant)
-	require.NotNil(t, n.node.groups[0].gate)
+	require.NotNil(t, n.node.groups[0].rejoinCheck)
 }
 
 // A replica that passes by comparison may have voted in any term that another member has seen.
@@ -325,9 +325,9 @@ func TestComparisonMovesPastEveryReportedTerm(t *testing.T) {
 	n.crash(true)
 	n.start()
 	// A new generation that starts from a lower term cannot reach this one.
-	const highestTerm uint64 = 16 * maxGenerationStep << generationShift
+	const highestTerm uint64 = 16 * maxLogGenerationStep << logGenerationShift
 	for member, term := range map[int]uint64{0: 40, 2: highestTerm} {
-		n.node.HandleMessage(s.nodes[member].name, &Message{Kind: KindLogReport, Roster: n.node.groups[0].roster, Term: term, HasJoined: true})
+		n.node.HandleMessage(s.nodes[member].name, &Message{Kind: KindLogReport, Incarnations: n.node.groups[0].incarnations, Term: term, HasJoined: true})
 	}
 	require.True(t, n.node.groups[0].isVoter())
 	require.Greater(t, n.node.groups[0].term, highestTerm)
@@ -342,7 +342,7 @@ func TestRecoveryStopsAtSupersededEntry(t *testing.T) {
 	g.appendEntry(2, MessageEntry{Term: 2})
 	g.appendEntry(2, MessageEntry{Term: 3})
 	lost := g.log.getEntry(2).extent
-	n.node.startSegment()
+	n.node.startLogFile()
 	g.appendEntry(3, MessageEntry{Term: 3})
 	require.True(t, n.takeBatch())
 	require.NoError(t, n.log.WriteBatch(n.batch))
@@ -384,14 +384,14 @@ func TestReplicaOfRemovedPartitionNeedsNoTombstone(t *testing.T) {
 }
 
 // All three disks return to the same copy three times, and offset 1 is acknowledged each time.
-func TestRecordsAfterARollbackHaveANewGeneration(t *testing.T) {
+func TestRecordsAfterARollbackHaveANewLogGeneration(t *testing.T) {
 	s, model := startScenario(t, Config{})
 	var copies []*waltest.FileSystem
 	for _, n := range s.nodes {
 		copies = append(copies, n.disk.Clone())
 	}
 	first, _ := model.pickLeader().node.PlanRead(0, queue.Position{}, 1000)
-	generations, ends := []uint64{first.Generation}, []queue.Position{}
+	logGenerations, ends := []uint64{first.LogGeneration}, []queue.Position{}
 	for range 3 {
 		for index, n := range s.nodes {
 			n.crash(true)
@@ -402,11 +402,11 @@ func TestRecordsAfterARollbackHaveANewGeneration(t *testing.T) {
 		s.sendRequest(model.pickLeader(), wire.Request{Operation: wire.OperationAppend, Payload: []byte("equal")}, func(*wire.Reply) {})
 		s.runTicks(5)
 		older, _ := model.pickLeader().node.PlanRead(0, queue.Position{}, 1000)
-		require.Equal(t, []any{first.Generation, first.Next, first.Next}, []any{older.Generation, older.Next, older.GenerationEnd})
+		require.Equal(t, []any{first.LogGeneration, first.Next, first.Next}, []any{older.LogGeneration, older.Next, older.LogGenerationEnd})
 		newer, _ := model.pickLeader().node.PlanRead(0, older.Next, 1000)
 		require.Len(t, newer.RecordSizes, 1)
-		require.NotContains(t, generations, newer.Generation)
+		require.NotContains(t, logGenerations, newer.LogGeneration)
 		require.NotContains(t, ends, newer.Next, "payloads with equal checksums must not hide the rollback")
-		generations, ends = append(generations, newer.Generation), append(ends, newer.Next)
+		logGenerations, ends = append(logGenerations, newer.LogGeneration), append(ends, newer.Next)
 	}
 }

@@ -178,7 +178,7 @@ func checkConvergence(s *simulator) {
 	}), "the partitions did not drain")
 	checkThat(s.runUntil(600, func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *simulatedNode) bool {
-			return !n.isRecovered() || n.log.GetUsage().SegmentBytes > 2*s.walOptions.SegmentBytes || n.node.inflight.totalBytes != 0 ||
+			return !n.isRecovered() || n.log.GetUsage().LogFileBytes > 2*s.walOptions.LogFileBytes || n.node.inflight.totalBytes != 0 ||
 				slices.ContainsFunc(n.node.groupList, func(g *group) bool { return g.leader != 0 })
 		})
 	}), "the nodes did not converge")
@@ -202,14 +202,14 @@ func TestSimulationIsDeterministic(t *testing.T) {
 	require.Equal(t, first.traceHash, second.traceHash)
 }
 
-// Without the gate most seeds end in a panic of the Raft library. The checker must see lost records too.
-func TestSimulationFailsWithoutRejoinGate(t *testing.T) {
+// Without the rejoin check most seeds end in a panic of the Raft library. The checker must see lost records too.
+func TestSimulationFailsWithoutRejoinCheck(t *testing.T) {
 	for seed := uint64(1); seed <= 200; seed++ {
-		_, err := runSimulation(seed, Config{DisableRejoinGate: true})
+		_, err := runSimulation(seed, Config{DisableRejoinCheck: true})
 		if err != nil && strings.HasPrefix(err.Error(), "violation") && !strings.Contains(err.Error(), "did not") {
 			t.Logf("seed %d: %v", seed, err)
 			return
 		}
 	}
-	require.Fail(t, "no seed lost a record with the rejoin gate disabled")
+	require.Fail(t, "no seed lost a record with the rejoin check disabled")
 }

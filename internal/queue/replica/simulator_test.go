@@ -86,7 +86,7 @@ func newSimulator(seed uint64, nodeCount, partitionCount int, config Config) *si
 	config.MaxInflightBytes = cmp.Or(config.MaxInflightBytes, 1<<20)
 	s := &simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), config: config,
-		walOptions:   wal.Options{SegmentBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2, CacheBytes: 12 << 10, ErasureDelay: 50 * TickInterval},
+		walOptions:   wal.Options{LogFileBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2, CacheBytes: 12 << 10, ErasureDelay: 50 * TickInterval},
 		blockedLinks: map[[2]string]bool{}, replyHandlers: map[uint64]func(*wire.Reply){}, maxDelaySteps: 1,
 	}
 	for i := range nodeCount {

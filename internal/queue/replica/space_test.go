@@ -51,7 +51,7 @@ func TestAppendsInFlightThatFitNoFollowerDoNotBlockTrims(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		s, model := startScenario(t, Config{})
 		for _, follower := range s.nodes[1:] {
-			s.walOptions.MaxBytes = 8 * s.walOptions.SegmentBytes
+			s.walOptions.MaxBytes = 8 * s.walOptions.LogFileBytes
 			follower.crash(false)
 			follower.start()
 			require.True(t, s.runUntil(100, follower.isRecovered))
@@ -82,7 +82,7 @@ func TestAppendsInFlightThatFitNoFollowerDoNotBlockTrims(t *testing.T) {
 	}
 }
 
-// Each segment holds one empty entry of the idle partition 1.
+// Each log file holds one empty entry of the idle partition 1.
 func TestIdlePartitionsAndRestartsDoNotPinAFullDisk(t *testing.T) {
 	for _, restartCount := range []int{0, 4} {
 		s := newSimulator(1, 3, 2, Config{})
@@ -132,7 +132,7 @@ func TestClaimsPartitionIsReportedFullOnlyWithTwoFullMembers(t *testing.T) {
 func TestRestartsDoNotRaiseUsedPercentOfClaimsPartition(t *testing.T) {
 	s, model := startScenario(t, Config{})
 	s.config.Class = queue.ClassClaims
-	segmentPercent := 100 * s.walOptions.SegmentBytes / s.walOptions.MaxBytes
+	logFilePercent := 100 * s.walOptions.LogFileBytes / s.walOptions.MaxBytes
 	restartNodes := func() (leader *simulatedNode) {
 		for _, n := range s.nodes {
 			n.crash(false)
@@ -146,8 +146,8 @@ func TestRestartsDoNotRaiseUsedPercentOfClaimsPartition(t *testing.T) {
 		require.True(t, s.runUntil(20, func() bool { return *code == wire.CodeOK }))
 	}
 	leader := model.pickLeader()
-	require.Greater(t, leader.log.GetUsage().UsedPercent, int64(25), "each restart must leave a segment")
-	require.LessOrEqual(t, leader.node.groups[0].getUsedPercent(), segmentPercent+1)
+	require.Greater(t, leader.log.GetUsage().UsedPercent, int64(25), "each restart must leave a log file")
+	require.LessOrEqual(t, leader.node.groups[0].getUsedPercent(), logFilePercent+1)
 
 	for range s.walOptions.MaxBytes / 4 / 1000 {
 		model.appendSizedRecord(leader, 1000)

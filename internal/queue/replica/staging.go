@@ -6,7 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
-// maxStagedBytes bounds what admission does not yet see in the WAL, and what is added to a full segment.
+// maxStagedBytes bounds what admission does not yet see in the WAL, and what is added to a full log file.
 const maxStagedBytes = 64 << 10
 
 // staging collects the records of one call of HandleRequests, so that each partition proposes its part in one Raft step. That

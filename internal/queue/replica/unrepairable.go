@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// ListPossibleLosses returns the partitions that must drop, or may lack, acknowledged entries. Each stays gated until the
+// ListPossibleLosses returns the partitions that must drop, or may lack, acknowledged entries. Each stays in the rejoin check until the
 // driver has recorded that durably and called ConfirmLossRecorded, so no crash can leave a drop unreported. It is read-only.
 func (n *Node) ListPossibleLosses() (partitions []uint32) {
 	for _, g := range n.groupList {
-		if g.gate != nil && g.gate.hasPossibleLoss && !g.gate.isLossRecorded {
+		if g.rejoinCheck != nil && g.rejoinCheck.hasPossibleLoss && !g.rejoinCheck.isLossRecorded {
 			partitions = append(partitions, g.id)
 		}
 	}
@@ -18,8 +18,8 @@ func (n *Node) ListPossibleLosses() (partitions []uint32) {
 
 // ConfirmLossRecorded lets a partition from ListPossibleLosses continue.
 func (n *Node) ConfirmLossRecorded(partition uint32) {
-	if g := n.groups[partition]; g != nil && g.gate != nil {
-		g.gate.isLossRecorded = true
+	if g := n.groups[partition]; g != nil && g.rejoinCheck != nil {
+		g.rejoinCheck.isLossRecorded = true
 	}
 }
 
@@ -30,15 +30,15 @@ func (n *Node) ConfirmLossRecorded(partition uint32) {
 // It returns false while the entry remains.
 func (g *group) dropUnrepairableEntries() bool {
 	index, isFound := g.findUnrepairableEntry()
-	if g.gate.hasPossibleLoss = false; !isFound {
+	if g.rejoinCheck.hasPossibleLoss = false; !isFound {
 		return true
 	}
 	isCommitted := index <= g.storedCommit
 	if isCommitted && !g.node.config.AcceptDataLoss {
 		return false
 	}
-	g.gate.hasPossibleLoss = isCommitted || !g.areBothOthers(func(member int) bool { return g.gate.reports[member].isVoter })
-	if g.gate.hasPossibleLoss && !g.gate.isLossRecorded {
+	g.rejoinCheck.hasPossibleLoss = isCommitted || !g.areBothOthers(func(member int) bool { return g.rejoinCheck.reports[member].isVoter })
+	if g.rejoinCheck.hasPossibleLoss && !g.rejoinCheck.isLossRecorded {
 		return false
 	}
 	g.getLogger().Warn("dropping a corrupt entry that no other member has", "index", index, "last_dropped_index", g.log.getLastIndex())
@@ -47,11 +47,11 @@ func (g *group) dropUnrepairableEntries() bool {
 	return true
 }
 
-// findUnrepairableEntry returns the first damaged entry that is newer than the logs that both other members have reported to the gate.
+// findUnrepairableEntry returns the first damaged entry that is newer than the logs that both other members have reported to the rejoin check.
 func (g *group) findUnrepairableEntry() (index uint64, isFound bool) {
 	for _, index := range slices.Sorted(maps.Keys(g.damagedEntries)) {
 		mayHaveEntry := func(member int) bool {
-			report := g.gate.reports[member]
+			report := g.rejoinCheck.reports[member]
 			return !report.isPresent || !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
 		}
 		if !slices.ContainsFunc(g.listOthers(), mayHaveEntry) {

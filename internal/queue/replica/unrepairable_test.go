@@ -43,7 +43,7 @@ func TestAcknowledgedCorruptEntryIsDroppedOnlyAfterTheLossIsRecorded(t *testing.
 func TestCorruptUnreplicatedEntryIsDroppedWithOneVoterAmongTheFollowers(t *testing.T) {
 	for _, isFollowerRestarted := range []bool{true, false} {
 		s, model := startScenario(t, Config{})
-		leader := restartWithoutCache(t, s, s.walOptions.SegmentBytes)
+		leader := restartWithoutCache(t, s, s.walOptions.LogFileBytes)
 		if isFollowerRestarted {
 			s.nodes[2].crash(true)
 		}

@@ -117,7 +117,7 @@ func openEngine(n *node.Node, config Config, topology queue.Topology, class queu
 		MaxReferencedBytes: options.MaxBytes,
 		MaxInflightBytes:   config.MaxInflightBytes,
 		AcceptDataLoss:     config.AcceptDataLoss,
-		DisableRejoinGate:  failpoint.IsSet("disable/rejoin-gate"),
+		DisableRejoinCheck: failpoint.IsSet("disable/rejoin-gate"),
 		DisableFairness:    failpoint.IsSet("disable/fair-scheduling"),
 	}, fileSystem, options)
 	if err != nil {
@@ -263,7 +263,7 @@ func (e *engine) applyTopology() <-chan struct{} {
 }
 
 func (e *engine) updateSpaceLocked() {
-	e.nodeBytes = e.log.GetUsage().SegmentBytes + e.replicas.GetReferencedBytes()
+	e.nodeBytes = e.log.GetUsage().LogFileBytes + e.replicas.GetReferencedBytes()
 	e.isWALFull.Store(e.replicas.IsWALFull())
 	if e.claims != nil {
 		e.replicas.SetClaimsWALFull(e.claims.isWALFull.Load())

@@ -28,7 +28,7 @@ func TestTrimmedRecordLeavesEveryDiskBesideABacklog(t *testing.T) {
 	config := newTestConfig()
 	config.MaxDataBytes, config.ErasureDelay = 16<<20, 500*time.Millisecond
 	c := startCluster(t, config, 2)
-	secret, backlog := []byte("text of a deleted tenant"), generatePayload(1, 700<<10) // A segment has 1 MiB.
+	secret, backlog := []byte("text of a deleted tenant"), generatePayload(1, 700<<10) // A log file has 1 MiB.
 	_, err := c.appendRecord(0, secret)
 	require.NoError(t, err)
 	_, err = c.appendRecord(1, backlog)

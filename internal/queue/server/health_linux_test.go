@@ -40,7 +40,7 @@ func TestNodeIsNotReadyWhileItsWritesFail(t *testing.T) {
 	require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: original.Max}, nil))
 	c.waitUntil("the node reports the failed write", func() bool {
 		_, _ = c.appendRecord(0, []byte("record"))
-		return strings.Contains(c.readReadiness(2), "data WAL: write segment") && c.readMetric(2, "zorvane_queue_wal_unsynced_seconds") > 0
+		return strings.Contains(c.readReadiness(2), "data WAL: write log file") && c.readMetric(2, "zorvane_queue_wal_unsynced_seconds") > 0
 	})
 	require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_FSIZE, &original, nil))
 	c.waitUntil("the node is ready", func() bool { return c.readReadiness(2) == "" })

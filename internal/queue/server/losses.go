@@ -29,7 +29,7 @@ func (e *engine) reportLosses(ctx context.Context, recordLoss LossRecorder) {
 		e.mutex.Unlock()
 		for _, partition := range partitions {
 			if err := e.storeLoss(ctx, partition, recordLoss); err != nil {
-				e.logger.Error("cannot record a possible loss, so the replica stays gated; retrying", "partition", partition, "error", err)
+				e.logger.Error("cannot record a possible loss, so the replica stays in the rejoin check; retrying", "partition", partition, "error", err)
 				return
 			}
 			e.mutex.Lock()

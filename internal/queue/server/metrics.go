@@ -34,7 +34,7 @@ func newMetrics(e *engine) *metrics {
 	addGauge("damaged_entries", "Corrupt entries that await repair.", func(s replica.Statistics) int64 { return int64(s.DamagedEntryCount) })
 	addGauge("backlog_bytes", "Untrimmed records of all replicas.", func(s replica.Statistics) int64 { return s.BacklogBytes })
 	addGauge("inflight_bytes", "Proposed and uncommitted appends.", func(s replica.Statistics) int64 { return s.InflightBytes })
-	addGauge("wal_bytes", "WAL segments, as counted against the disk budget.", func(replica.Statistics) int64 { return e.log.GetUsage().SegmentBytes })
+	addGauge("wal_bytes", "WAL files, as counted against the disk budget.", func(replica.Statistics) int64 { return e.log.GetUsage().LogFileBytes })
 	addGauge("cache_bytes", "Memory of the cache of recent records.", func(replica.Statistics) int64 { return e.log.GetCacheBytes() })
 	addGauge("wal_full", "1 while the WAL is at its budget or the disk is full.", func(replica.Statistics) int64 { return int64(wire.EncodeBool(e.replicas.IsWALFull())) })
 	addGauge("wal_unsynced_seconds", "Age of the group commit in progress, including its retries.", func(replica.Statistics) int64 { return int64(e.getFlushAgeLocked().Seconds()) })
@@ -47,7 +47,7 @@ func newMetrics(e *engine) *metrics {
 			Name: "wal_sync_seconds", Help: "Duration of a group commit.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 		writtenBytes:      factory.NewCounter(prometheus.CounterOpts{Name: "wal_written_bytes_total", Help: "Bytes written to the WAL."}),
-		relocatedBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "wal_relocated_bytes_total", Help: "Payloads copied out of old segments."}),
+		relocatedBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "wal_relocated_bytes_total", Help: "Payloads copied out of old log files."}),
 		refusedFull:       refused.WithLabelValues("full"),
 		refusedOverloaded: refused.WithLabelValues("overloaded"),
 	}

@@ -23,12 +23,12 @@ func TestFloorSurvivesTrimAndRestartWithoutRefusingEarlierPointers(t *testing.T)
 	t.Parallel()
 	c := startCluster(t, newTestConfig(), 1)
 	c.waitUntilBalanced()
-	_, err := c.appendPointer(queue.Reference{Epoch: 5})
+	_, err := c.appendPointer(queue.Reference{PayloadEpoch: 5})
 	require.ErrorIs(t, err, queue.ErrPointerRefused, "the partition has no floor")
 	_, err = c.client.RaiseFloor(c.ctx, 0, 5)
 	require.NoError(t, err)
 	for range 2 {
-		_, err = c.appendPointer(queue.Reference{Epoch: 5})
+		_, err = c.appendPointer(queue.Reference{PayloadEpoch: 5})
 		require.NoError(t, err)
 	}
 	for _, floor := range []uint64{7, 6} {
@@ -49,13 +49,13 @@ func TestFloorSurvivesTrimAndRestartWithoutRefusingEarlierPointers(t *testing.T)
 		for index := range queue.ReplicaCount {
 			c.startNode(index)
 		}
-		_, err = c.appendPointer(queue.Reference{Epoch: 6})
+		_, err = c.appendPointer(queue.Reference{PayloadEpoch: 6})
 		require.ErrorIs(t, err, queue.ErrPointerRefused)
 		status, err := c.client.Status(c.ctx, 0)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, status.End.Offset)
 	}
-	_, err = c.appendPointer(queue.Reference{Epoch: 7})
+	_, err = c.appendPointer(queue.Reference{PayloadEpoch: 7})
 	require.NoError(t, err)
 }
 
@@ -67,7 +67,7 @@ func TestReferencedBytesCountTowardBacklogReadsAndBudget(t *testing.T) {
 	c.waitUntilBalanced()
 	_, err := c.client.RaiseFloor(c.ctx, 0, 1)
 	require.NoError(t, err)
-	reference := queue.Reference{Epoch: 1, Bytes: 30 << 20}
+	reference := queue.Reference{PayloadEpoch: 1, Bytes: 30 << 20}
 	for count := 1; count <= 3; count++ {
 		result, err := c.appendPointer(reference)
 		require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestReferencedBytesCountTowardBacklogReadsAndBudget(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []queue.TenantEnd{{TenantHash: queue.HashTenant("tenant"), Offset: 3}}, backlog.TenantEnds)
 	c.waitUntil("the budget is used up", func() bool {
-		_, err := c.appendPointer(queue.Reference{Epoch: 1})
+		_, err := c.appendPointer(queue.Reference{PayloadEpoch: 1})
 		return err != nil
 	})
 	inline, err := c.appendRecord(0, []byte("record"))
@@ -89,7 +89,7 @@ func TestReferencedBytesCountTowardBacklogReadsAndBudget(t *testing.T) {
 	require.Len(t, result.Records, 2)
 	require.NoError(t, c.client.Trim(c.ctx, 0, result.Next))
 	c.waitUntil("the trim has freed the budget", func() bool {
-		result, err := c.appendPointer(queue.Reference{Epoch: 1})
+		result, err := c.appendPointer(queue.Reference{PayloadEpoch: 1})
 		return err == nil && result.NodeBytes > 30<<20
 	})
 }

@@ -24,9 +24,9 @@ import (
 
 const (
 	minBudgetBytes  = 8 << 20
-	maxSegmentBytes = 32 << 20
-	// minSegmentCount keeps the granularity of a budget fine enough.
-	minSegmentCount = 16
+	maxLogFileBytes = 32 << 20
+	// minLogFileCount keeps the granularity of a budget fine enough.
+	minLogFileCount = 16
 	spareCount      = 3
 	// maxClaimsCacheBytes is small because claims are read as soon as they are committed, and are trimmed much later.
 	maxClaimsCacheBytes = 8 << 20
@@ -83,7 +83,7 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		}
 		defer func() { err = errors.Join(err, directory.Close()) }()
 		options := wal.Options{
-			SegmentBytes: min(budgetBytes/minSegmentCount, maxSegmentBytes), MaxBytes: budgetBytes, SpareCount: spareCount, CacheBytes: cacheBytes,
+			LogFileBytes: min(budgetBytes/minLogFileCount, maxLogFileBytes), MaxBytes: budgetBytes, SpareCount: spareCount, CacheBytes: cacheBytes,
 		}
 		if class == queue.ClassData { // Claims are hashes.
 			options.ErasureDelay = config.ErasureDelay

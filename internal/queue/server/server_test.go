@@ -72,7 +72,7 @@ func checkClientContract(ctx context.Context, t *testing.T, client queue.Client)
 		require.Positive(t, result.NodeBytes)
 		read, err := client.Read(ctx, queue.ReadRequest{From: positions[offset]})
 		require.NoError(t, err)
-		positions = append(positions, positions[offset].MixGeneration(read.Generation).Advance(payload))
+		positions = append(positions, positions[offset].MixLogGeneration(read.LogGeneration).Advance(payload))
 	}
 	end := positions[len(payloads)]
 	_, err = client.Append(ctx, 0, "tenant", make([]byte, queue.MaxPayloadBytes+1))
@@ -307,7 +307,7 @@ func TestFullQueueRefusesAndDrains(t *testing.T) {
 	for range 3 {
 		var err error
 		for err == nil {
-			if _, err = c.appendRecord(laggingPartition, []byte("pins a segment")); err == nil {
+			if _, err = c.appendRecord(laggingPartition, []byte("pins a log file")); err == nil {
 				laggingCount++
 				_, err = c.appendRecord(0, payload)
 			}

@@ -87,7 +87,7 @@ func (e *engine) waitForDiskLocked(limitBytes int64) {
 	}
 }
 
-// runMaintenance frees disk space, erases trimmed records and finds the extent of damage.
+// runMaintenance frees disk space, erases trimmed records and finds the extent of corruption.
 func (e *engine) runMaintenance() {
 	start, deletionsRevision := time.Now(), int64(0)
 	for wasFailing := false; ; {
@@ -104,7 +104,7 @@ func (e *engine) runMaintenance() {
 			e.logger.Error("WAL maintenance failed; appends are refused until spare files can be allocated", "error", err)
 		}
 		wasFailing = err != nil
-		e.verifySuspectSegments()
+		e.verifySuspectLogFiles()
 		e.mutex.Lock()
 		references := e.replicas.PlanRelocation()
 		e.mutex.Unlock()
@@ -119,7 +119,7 @@ func (e *engine) runMaintenance() {
 	}
 }
 
-func (e *engine) verifySuspectSegments() {
+func (e *engine) verifySuspectLogFiles() {
 	e.mutex.Lock()
 	references := e.replicas.PlanVerification()
 	e.mutex.Unlock()

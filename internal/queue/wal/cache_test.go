@@ -21,11 +21,11 @@ type cachedLog struct {
 }
 
 func openCachedLog(t *testing.T) cachedLog {
-	options := wal.Options{SegmentBytes: 1 << 30, MaxBytes: 1 << 40, CacheBytes: cacheBytes}
+	options := wal.Options{LogFileBytes: 1 << 30, MaxBytes: 1 << 40, CacheBytes: cacheBytes}
 	log, err := wal.Open(discardingFileSystem{waltest.NewFileSystem()}, options, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
-	log.StartSegment()
+	log.StartLogFile()
 	log.GrowCache()
 	return cachedLog{Log: log, t: t, random: rand.New(rand.NewPCG(1, 0))}
 }

@@ -37,7 +37,7 @@ type directWriter struct {
 	endOffset int64
 }
 
-// ReadAt implements File. Recovery reads whole segments, and so keeps the kernel's readahead.
+// ReadAt implements File. Recovery reads whole log files, and so keeps the kernel's readahead.
 func (f *diskFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	start := offset - offset%prefetchBytes
 	if end := start + prefetchBytes; len(buffer) <= prefetchBytes && f.prefetchEnd.Swap(end) != end {

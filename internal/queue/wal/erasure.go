@@ -6,7 +6,7 @@ import (
 )
 
 // erasureState tracks the released payloads that a file still contains. It stays with the file when that is recycled, since a later
-// segment need not overwrite every byte. The file is removed once the oldest was released Options.ErasureDelay ago, so a busy log
+// log file need not overwrite every byte. The file is removed once the oldest was released Options.ErasureDelay ago, so a busy log
 // allocates each of its files again only once in that time.
 type erasureState struct {
 	// deadline is an uptime, or 0 while the file has no released payload.
@@ -39,8 +39,8 @@ func (l *Log) AdvanceClock(uptime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.uptime = uptime
-	// Ending a segment early must not use the reserve, or make the log refuse appends.
-	hasSpace := !l.allocationFailed && int64(len(l.segments)+1)*l.options.SegmentBytes < l.options.MaxBytes
+	// Ending a log file early must not use the reserve, or make the log refuse appends.
+	hasSpace := !l.allocationFailed && int64(len(l.logFiles)+1)*l.options.LogFileBytes < l.options.MaxBytes
 	l.isCurrentOverdue.Store(hasSpace && l.isOverdueLocked(l.current.erasure))
 }
 
@@ -49,7 +49,7 @@ func (l *Log) AdvanceClock(uptime time.Duration) {
 func (l *Log) RequestErasure() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, s := range l.segments {
+	for _, s := range l.logFiles {
 		s.erasure.isRequested = true
 	}
 	for index := range l.spares {

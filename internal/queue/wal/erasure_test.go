@@ -35,15 +35,15 @@ type erasureFixture struct {
 func newErasureFixture(t *testing.T, disk *waltest.FileSystem) *erasureFixture {
 	f := &erasureFixture{t: t, disk: &countingFileSystem{FileSystem: disk}}
 	var err error
-	options := wal.Options{SegmentBytes: 4096, MaxBytes: 64 * 4096, SpareCount: 2, ErasureDelay: erasureDelay}
-	f.Log, err = wal.Open(f.disk, options, func(wal.Record) error { return nil })
+	options := wal.Options{LogFileBytes: 4096, MaxBytes: 64 * 4096, SpareCount: 2, ErasureDelay: erasureDelay}
+	f.Log, err = wal.Open(f.disk, options, func(wal.RecoveredRecord) error { return nil })
 	require.NoError(t, err)
-	f.startSegment()
+	f.startLogFile()
 	return f
 }
 
-func (f *erasureFixture) startSegment() {
-	f.StartSegment()
+func (f *erasureFixture) startLogFile() {
+	f.StartLogFile()
 	f.Append([]byte("checkpoint"), nil, 0)
 	require.NoError(f.t, flushLog(f.Log))
 }
@@ -69,8 +69,8 @@ func (f *erasureFixture) runFor(duration time.Duration, step func()) {
 		}
 		f.uptime += time.Second
 		f.AdvanceClock(f.uptime)
-		if f.IsSegmentFull() {
-			f.startSegment()
+		if f.IsLogFileFull() {
+			f.startLogFile()
 		}
 		require.NoError(f.t, f.Maintain())
 	}
@@ -85,7 +85,7 @@ func (f *erasureFixture) containsText(text string) bool {
 func TestIdleLogErasesReleasedPayloadsOnce(t *testing.T) {
 	f := newErasureFixture(t, waltest.NewFileSystem())
 	inSpare := f.retainRecord("first secret")
-	f.startSegment()
+	f.startLogFile()
 	f.releaseRecord(inSpare)
 	f.releaseRecord(f.retainRecord("second secret"))
 	f.runFor(erasureDelay-time.Second, nil)
@@ -102,22 +102,22 @@ func TestBusyLogErasesTheEndsOfRecycledFilesAndReusesThem(t *testing.T) {
 	f := newErasureFixture(t, waltest.NewFileSystem())
 	f.releaseRecord(f.retainRecord("padding before the end"))
 	f.releaseRecord(f.retainRecord("secret"))
-	writeShortSegment := func() {
-		f.startSegment()
+	writeShortLogFile := func() {
+		f.startLogFile()
 		f.releaseRecord(f.retainRecord("x"))
 	}
-	f.runFor(erasureDelay+5*time.Second, writeShortSegment)
+	f.runFor(erasureDelay+5*time.Second, writeShortLogFile)
 	require.False(t, f.containsText("secret"))
 
 	f.disk.createdCount = 0
-	f.runFor(10*erasureDelay, writeShortSegment)
-	require.LessOrEqual(t, f.disk.createdCount, 10*5, "600 segments use a pool of at most 5 files")
+	f.runFor(10*erasureDelay, writeShortLogFile)
+	require.LessOrEqual(t, f.disk.createdCount, 10*5, "600 log files use a pool of at most 5 files")
 }
 
 func TestRestartedLogErasesTheFilesOfItsPredecessor(t *testing.T) {
 	f := newErasureFixture(t, waltest.NewFileSystem())
 	inSpare := f.retainRecord("first secret")
-	f.startSegment()
+	f.startLogFile()
 	f.releaseRecord(inSpare)
 	f.retainRecord("second secret")
 	f.runFor(time.Second, nil)
@@ -129,13 +129,13 @@ func TestRestartedLogErasesTheFilesOfItsPredecessor(t *testing.T) {
 
 func TestBacklogIsRelocatedOnlyOnRequest(t *testing.T) {
 	f := newErasureFixture(t, waltest.NewFileSystem())
-	backlog := f.retainRecord("most of the first segment")
+	backlog := f.retainRecord("most of the first log file")
 	f.releaseRecord(f.retainRecord("secret"))
-	f.startSegment()
-	f.retainRecord("most of the second segment")
-	f.startSegment()
+	f.startLogFile()
+	f.retainRecord("most of the second log file")
+	f.startLogFile()
 	f.runFor(2*erasureDelay, nil)
-	require.Empty(t, f.ListSegmentsToRelocate())
+	require.Empty(t, f.ListLogFilesToRelocate())
 	f.RequestErasure()
-	require.Equal(t, []uint64{backlog.Segment}, f.ListSegmentsToRelocate())
+	require.Equal(t, []uint64{backlog.LogFile}, f.ListLogFilesToRelocate())
 }

@@ -23,7 +23,7 @@ type FileSystem interface {
 	SyncDirectory() error
 }
 
-// File is an open segment.
+// File is an open log file.
 type File interface {
 	io.ReaderAt
 	// WriteAt may also zero the rest of the last block. The files of one FileSystem are not written concurrently.
@@ -42,7 +42,7 @@ type Directory struct {
 }
 
 // OpenDirectory creates and locks path. CreateFile fails with ENOSPC where it would leave the disk
-// with less than minFreeBytes. A segment is exempt: it is created only when no spare is left, and nothing is reclaimed until it is synced.
+// with less than minFreeBytes. A log file is exempt: it is created only when no spare is left, and nothing is reclaimed until it is synced.
 func OpenDirectory(path string, minFreeBytes int64) (*Directory, error) {
 	if err := createDurableDirectory(path); err != nil {
 		return nil, err
@@ -110,7 +110,7 @@ func (d *Directory) CreateFile(name string, size int64) (File, error) {
 	if err := syscall.Statfs(d.path, &usage); err != nil {
 		return nil, fmt.Errorf("statfs %s: %w", d.path, err)
 	}
-	if freeBytes := int64(usage.Bavail * uint64(usage.Bsize)); freeBytes-size < d.minFreeBytes && filepath.Ext(name) != segmentSuffix {
+	if freeBytes := int64(usage.Bavail * uint64(usage.Bsize)); freeBytes-size < d.minFreeBytes && filepath.Ext(name) != logFileSuffix {
 		return nil, fmt.Errorf("allocate %d bytes with %d free and %d reserved: %w", size, freeBytes, d.minFreeBytes, syscall.ENOSPC)
 	}
 	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)

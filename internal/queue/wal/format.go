@@ -10,39 +10,39 @@ import (
 // The layout is specified in docs/formats/wal.md.
 const (
 	formatVersion      = 1
-	segmentMagic       = "ZWAL"
-	segmentHeaderBytes = 24
+	logFileMagic       = "ZWAL"
+	logFileHeaderBytes = 24
 	recordHeaderBytes  = 16
 	// flagBatchStart marks the first record of a write. It proves that everything before it in the
-	// segment was synced, which distinguishes a damaged payload from a torn one.
+	// log file was synced, which distinguishes a damaged payload from a torn one.
 	flagBatchStart = 1
 
-	segmentSuffix = ".wal"
+	logFileSuffix = ".wal"
 	spareSuffix   = ".spare"
 )
 
-func formatSegmentName(sequence uint64) string {
-	return fmt.Sprintf("%016x%s", sequence, segmentSuffix)
+func formatLogFileName(sequence uint64) string {
+	return fmt.Sprintf("%016x%s", sequence, logFileSuffix)
 }
 
-func appendSegmentHeader(buffer []byte, sequence uint64, salt uint32) []byte {
+func appendLogFileHeader(buffer []byte, sequence uint64, salt uint32) []byte {
 	start := len(buffer)
-	buffer = append(buffer, segmentMagic...)
+	buffer = append(buffer, logFileMagic...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, sequence)
 	buffer = binary.LittleEndian.AppendUint32(buffer, salt)
 	return binary.LittleEndian.AppendUint32(buffer, crc32c.Checksum(buffer[start:]))
 }
 
-// parseSegmentHeader returns isValid false for a header that is torn, damaged, or left over from
+// parseLogFileHeader returns isValid false for a header that is torn, damaged, or left over from
 // the file's previous use.
-func parseSegmentHeader(data []byte, sequence uint64) (salt uint32, isValid bool, err error) {
-	if len(data) < segmentHeaderBytes || string(data[:4]) != segmentMagic ||
+func parseLogFileHeader(data []byte, sequence uint64) (salt uint32, isValid bool, err error) {
+	if len(data) < logFileHeaderBytes || string(data[:4]) != logFileMagic ||
 		binary.LittleEndian.Uint32(data[20:]) != crc32c.Checksum(data[:20]) {
 		return 0, false, nil
 	}
 	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return 0, false, fmt.Errorf("segment %s has format version %d, expected %d", formatSegmentName(sequence), version, formatVersion)
+		return 0, false, fmt.Errorf("log file %s has format version %d, expected %d", formatLogFileName(sequence), version, formatVersion)
 	}
 	return binary.LittleEndian.Uint32(data[16:]), binary.LittleEndian.Uint64(data[8:]) == sequence, nil
 }
@@ -59,25 +59,25 @@ func appendRecord(buffer []byte, salt uint32, flags uint16, metadata, payload []
 	return append(buffer, payload...)
 }
 
-// parseRecord decodes the record at offset in a segment. isValid is false at the end of the records.
-func parseRecord(data []byte, offset int, sequence uint64, salt uint32) (record Record, flags uint16, isValid bool) {
+// parseRecord decodes the record at offset in a log file. isValid is false at the end of the records.
+func parseRecord(data []byte, offset int, sequence uint64, salt uint32) (record RecoveredRecord, flags uint16, isValid bool) {
 	header := data[offset:]
 	if len(header) < recordHeaderBytes {
-		return Record{}, 0, false
+		return RecoveredRecord{}, 0, false
 	}
 	payloadStart := recordHeaderBytes + int(binary.LittleEndian.Uint16(header[6:]))
 	payloadSize := binary.LittleEndian.Uint32(header[8:])
 	if payloadStart == recordHeaderBytes || payloadStart+int(payloadSize) > len(header) ||
 		binary.LittleEndian.Uint32(header) != crc32c.Update(salt, header[4:payloadStart]) {
-		return Record{}, 0, false
+		return RecoveredRecord{}, 0, false
 	}
 	extent := Extent{
-		Segment:  sequence,
+		LogFile:  sequence,
 		Offset:   uint32(offset + payloadStart),
 		Size:     payloadSize,
 		Checksum: binary.LittleEndian.Uint32(header[12:]),
 	}
-	return Record{
+	return RecoveredRecord{
 		Metadata:  header[recordHeaderBytes:payloadStart],
 		Extent:    extent,
 		IsDamaged: crc32c.Checksum(header[payloadStart:][:payloadSize]) != extent.Checksum,

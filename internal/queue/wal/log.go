@@ -1,4 +1,4 @@
-// Package wal is a group-committed write-ahead log in preallocated, recycled segment files.
+// Package wal is a group-committed write-ahead log in preallocated, recycled log files.
 //
 // A record has small opaque metadata and a payload that can be read back by its Extent. The package
 // starts no goroutines: its owner decides when to write a batch and when to reclaim space.
@@ -20,19 +20,19 @@ import (
 var (
 	// ErrCorrupt means that the disk did not return the payload that was written.
 	ErrCorrupt = errors.New("payload is corrupt")
-	// ErrReclaimed means that the extent was released and that its segment is gone.
-	ErrReclaimed = errors.New("segment was reclaimed")
+	// ErrReclaimed means that the extent was released and that its log file is gone.
+	ErrReclaimed = errors.New("log file was reclaimed")
 )
 
-// maxFreeBufferCount covers two batches that each span two segments. A stall makes batches large, and if their buffers were
+// maxFreeBufferCount covers two batches that each span two log files. A stall makes batches large, and if their buffers were
 // allocated anew, the page faults would prolong it.
 const maxFreeBufferCount = 4
 
 // Options sizes a Log.
 type Options struct {
-	// SegmentBytes is the preallocated size of a segment. A segment may outgrow it.
-	SegmentBytes int64
-	// MaxBytes is the total size of segments at which space becomes SpaceLow.
+	// LogFileBytes is the preallocated size of a log file. A log file may outgrow it.
+	LogFileBytes int64
+	// MaxBytes is the total size of log files at which space becomes SpaceLow.
 	MaxBytes int64
 	// SpareCount is the number of preallocated files kept in reserve for the payloads that are in flight
 	// when the disk fills. One more is kept for the records that free space.
@@ -45,7 +45,7 @@ type Options struct {
 
 // Extent locates and checksums a payload.
 type Extent struct {
-	Segment  uint64
+	LogFile  uint64
 	Offset   uint32
 	Size     uint32
 	Checksum uint32
@@ -53,13 +53,13 @@ type Extent struct {
 	cacheAddress uint64
 }
 
-// Log is a sequence of records in segments.
+// Log is a sequence of records in log files.
 //
 // Invariants:
 //  1. Batches are written in order, and each is synced before the next one starts.
-//  2. The owner writes a checkpoint of all its state after each StartSegment, in the same batch.
-//     Older segments are then needed only for their retained extents, and can go in any order.
-//  3. A segment is reclaimed only after the batch that made it unnecessary is synced.
+//  2. The owner writes a checkpoint of all its state after each StartLogFile, in the same batch.
+//     Older log files are then needed only for their retained extents, and can go in any order.
+//  3. A log file is reclaimed only after the batch that made it unnecessary is synced.
 //
 // Only WriteBatch, ReadPayload, GrowCache, Maintain and Close block. They, AdvanceClock and RequestErasure may run
 // concurrently with each other and with the rest. The owner serializes all other methods.
@@ -67,12 +67,12 @@ type Log struct {
 	fileSystem FileSystem
 	options    Options
 	cache      *payloadCache
-	// isCurrentOverdue is true while the current segment must end, so that its file can be erased.
+	// isCurrentOverdue is true while the current log file must end, so that its file can be erased.
 	isCurrentOverdue atomic.Bool
 
-	mutex            sync.Mutex // guards the fields below and all segments; never held during I/O
-	segments         map[uint64]*segment
-	current          *segment
+	mutex            sync.Mutex // guards the fields below and all log files; never held during I/O
+	logFiles         map[uint64]*logFile
+	current          *logFile
 	lastSequence     uint64
 	openBatch        Batch // receives appends
 	takenBatch       Batch // being written, or the last one written
@@ -82,18 +82,18 @@ type Log struct {
 	spares           []spareFile
 	maintenanceCount int // used only by Maintain
 	allocationFailed bool
-	// unattachedCount is the number of started segments that have no file yet. Each will take a spare.
+	// unattachedCount is the number of started log files that have no file yet. Each will take a spare.
 	unattachedCount int
 	// uptime is that of the last AdvanceClock.
 	uptime time.Duration
 }
 
-type segment struct {
+type logFile struct {
 	sequence      uint64
 	salt          uint32
 	size          int64
 	retainedBytes int64
-	// requiredBatch must be synced before the segment is reclaimed.
+	// requiredBatch must be synced before the log file is reclaimed.
 	requiredBatch uint64
 	readerCount   int
 	isRecovered   bool // found by Open
@@ -107,17 +107,17 @@ type Batch struct {
 	Number uint64
 	// Bytes is the encoded size of the records.
 	Bytes  int64
-	writes []segmentWrite
+	writes []logFileWrite
 }
 
-type segmentWrite struct {
-	segment *segment
+type logFileWrite struct {
+	logFile *logFile
 	offset  int64
 	data    []byte
 }
 
-// StartSegment directs later appends to a new segment. It must precede the first Append.
-func (l *Log) StartSegment() {
+// StartLogFile directs later appends to a new log file. It must precede the first Append.
+func (l *Log) StartLogFile() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.current != nil {
@@ -127,13 +127,13 @@ func (l *Log) StartSegment() {
 	l.lastSequence++
 	l.unattachedCount++
 	// The salt invalidates the records that a recycled file still contains.
-	l.current = &segment{sequence: l.lastSequence, salt: rand.Uint32()}
-	l.segments[l.lastSequence] = l.current
+	l.current = &logFile{sequence: l.lastSequence, salt: rand.Uint32()}
+	l.logFiles[l.lastSequence] = l.current
 }
 
-// IsSegmentFull reports that the owner should call StartSegment before it appends more.
-func (l *Log) IsSegmentFull() bool {
-	return l.current.size >= l.options.SegmentBytes-l.options.SegmentBytes/16 || l.isCurrentOverdue.Load()
+// IsLogFileFull reports that the owner should call StartLogFile before it appends more.
+func (l *Log) IsLogFileFull() bool {
+	return l.current.size >= l.options.LogFileBytes-l.options.LogFileBytes/16 || l.isCurrentOverdue.Load()
 }
 
 // Append copies a record into the open batch. metadata has 1 to 65535 bytes, and payloadChecksum is
@@ -143,8 +143,8 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 	defer l.mutex.Unlock()
 	batch, current := &l.openBatch, l.current
 	var flags uint16
-	if len(batch.writes) == 0 || batch.writes[len(batch.writes)-1].segment != current {
-		batch.writes = append(batch.writes, segmentWrite{segment: current, offset: current.size, data: l.takeBufferLocked()})
+	if len(batch.writes) == 0 || batch.writes[len(batch.writes)-1].logFile != current {
+		batch.writes = append(batch.writes, logFileWrite{logFile: current, offset: current.size, data: l.takeBufferLocked()})
 		flags = flagBatchStart
 	}
 	write := &batch.writes[len(batch.writes)-1]
@@ -152,7 +152,7 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 		write.data = slices.Grow(write.data, max(len(payload), len(write.data))) // append grows by only a quarter
 	}
 	if current.size == 0 {
-		write.data = appendSegmentHeader(write.data, current.sequence, current.salt)
+		write.data = appendLogFileHeader(write.data, current.sequence, current.salt)
 	}
 	write.data = appendRecord(write.data, current.salt, flags, metadata, payload, payloadChecksum)
 	addedBytes := write.offset + int64(len(write.data)) - current.size
@@ -160,7 +160,7 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 	batch.Bytes += addedBytes
 	l.unsyncedBytes += addedBytes
 	return Extent{
-		Segment:  current.sequence,
+		LogFile:  current.sequence,
 		Offset:   uint32(current.size) - uint32(len(payload)),
 		Size:     uint32(len(payload)),
 		Checksum: payloadChecksum,
@@ -220,9 +220,9 @@ func (l *Log) TakeBatch() (Batch, bool) {
 // it rewrites every byte, because a failed fsync may have discarded dirty pages.
 func (l *Log) WriteBatch(batch Batch) error {
 	for _, write := range batch.writes {
-		if write.segment.file == nil {
-			if err := l.attachFile(write.segment); err != nil {
-				return fmt.Errorf("create segment %d: %w", write.segment.sequence, err)
+		if write.logFile.file == nil {
+			if err := l.attachFile(write.logFile); err != nil {
+				return fmt.Errorf("create log file %d: %w", write.logFile.sequence, err)
 			}
 		}
 		if write.offset == 0 {
@@ -230,11 +230,11 @@ func (l *Log) WriteBatch(batch Batch) error {
 				return fmt.Errorf("sync directory: %w", err)
 			}
 		}
-		if _, err := write.segment.file.WriteAt(write.data, write.offset); err != nil {
-			return fmt.Errorf("write segment %d: %w", write.segment.sequence, err)
+		if _, err := write.logFile.file.WriteAt(write.data, write.offset); err != nil {
+			return fmt.Errorf("write log file %d: %w", write.logFile.sequence, err)
 		}
-		if err := write.segment.file.Sync(); err != nil {
-			return fmt.Errorf("sync segment %d: %w", write.segment.sequence, err)
+		if err := write.logFile.file.Sync(); err != nil {
+			return fmt.Errorf("sync log file %d: %w", write.logFile.sequence, err)
 		}
 	}
 	l.mutex.Lock()
@@ -261,7 +261,7 @@ func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
 		l.mutex.Unlock()
 		return buffer[:start+len(payload)], nil
 	}
-	source := l.segments[extent.Segment]
+	source := l.logFiles[extent.LogFile]
 	if source == nil {
 		l.mutex.Unlock()
 		return buffer, ErrReclaimed
@@ -278,7 +278,7 @@ func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
 		err = errors.New("checksum mismatch")
 	}
 	if err != nil {
-		return buffer, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, extent.Segment, extent.Offset, err)
+		return buffer, fmt.Errorf("%w: log file %d, offset %d: %w", ErrCorrupt, extent.LogFile, extent.Offset, err)
 	}
 	return buffer[:start+len(payload)], nil
 }
@@ -286,7 +286,7 @@ func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
 func (b *Batch) copyPayload(payload []byte, extent Extent) bool {
 	for _, write := range b.writes {
 		offset := int64(extent.Offset) - write.offset
-		if write.segment.sequence == extent.Segment && offset >= 0 && offset < int64(len(write.data)) {
+		if write.logFile.sequence == extent.LogFile && offset >= 0 && offset < int64(len(write.data)) {
 			copy(payload, write.data[offset:])
 			return true
 		}
@@ -297,7 +297,7 @@ func (b *Batch) copyPayload(payload []byte, extent Extent) bool {
 // Close closes the files. Unwritten records are lost. No other call may be running.
 func (l *Log) Close() error {
 	errs := []error{l.cache.close()}
-	for _, s := range l.segments {
+	for _, s := range l.logFiles {
 		if s.file != nil {
 			errs = append(errs, s.file.Close())
 		}

@@ -11,8 +11,8 @@ import (
 	"strings"
 )
 
-// Record is a record found by Open.
-type Record struct {
+// RecoveredRecord is a record found by Open.
+type RecoveredRecord struct {
 	// Metadata is valid only during the callback.
 	Metadata []byte
 	Extent   Extent
@@ -22,20 +22,20 @@ type Record struct {
 
 // Open passes every record to replay, oldest first, and returns the log.
 //
-// A segment ends at its first invalid record header, or at a bad payload in its last batch. That is
-// normally a torn write, but it may be damage to synced records: the owner must tolerate their loss.
-// Before the first Maintain, the owner retains the extents that it needs and calls StartSegment.
-func Open(fileSystem FileSystem, options Options, replay func(Record) error) (*Log, error) {
+// A log file ends at its first invalid record header, or at a bad payload in its last batch. That is
+// normally a torn write, but it may be corruption of synced records: the owner must tolerate their loss.
+// Before the first Maintain, the owner retains the extents that it needs and calls StartLogFile.
+func Open(fileSystem FileSystem, options Options, replay func(RecoveredRecord) error) (*Log, error) {
 	names, err := fileSystem.ListFiles()
 	if err != nil {
-		return nil, fmt.Errorf("list segments: %w", err)
+		return nil, fmt.Errorf("list log files: %w", err)
 	}
 	slices.Sort(names)
 	cache, err := newPayloadCache(options.CacheBytes)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{fileSystem: fileSystem, options: options, cache: cache, segments: map[uint64]*segment{}, openBatch: Batch{Number: 1}}
+	l := &Log{fileSystem: fileSystem, options: options, cache: cache, logFiles: map[uint64]*logFile{}, openBatch: Batch{Number: 1}}
 	var content bytes.Buffer
 	for _, name := range names {
 		if err := l.recoverFile(name, &content, replay); err != nil {
@@ -45,10 +45,10 @@ func Open(fileSystem FileSystem, options Options, replay func(Record) error) (*L
 	return l, nil
 }
 
-func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record) error) error {
-	sequence, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(RecoveredRecord) error) error {
+	sequence, _ := strconv.ParseUint(strings.TrimSuffix(name, logFileSuffix), 16, 64)
 	isSpare := strings.HasSuffix(name, spareSuffix)
-	if !isSpare && name != formatSegmentName(sequence) {
+	if !isSpare && name != formatLogFileName(sequence) {
 		return nil
 	}
 	file, err := l.fileSystem.OpenFile(name)
@@ -59,28 +59,28 @@ func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record
 		l.spares = append(l.spares, spareFile{name: name, file: file, erasure: l.newErasureStateLocked()})
 		return nil
 	}
-	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number, isRecovered: true, erasure: l.newErasureStateLocked()}
+	l.logFiles[sequence] = &logFile{sequence: sequence, file: file, requiredBatch: l.openBatch.Number, isRecovered: true, erasure: l.newErasureStateLocked()}
 	l.lastSequence = sequence
 	// A killed process can leave records in the page cache, which the owner will now treat as durable.
 	if err := file.Sync(); err != nil {
 		return err
 	}
 	content.Reset()
-	content.Grow(int(l.options.SegmentBytes) + bytes.MinRead)
+	content.Grow(int(l.options.LogFileBytes) + bytes.MinRead)
 	if _, err := content.ReadFrom(io.NewSectionReader(file, 0, math.MaxUint32)); err != nil {
 		return err
 	}
-	return replaySegment(content.Bytes(), sequence, replay)
+	return replayLogFile(content.Bytes(), sequence, replay)
 }
 
-func replaySegment(data []byte, sequence uint64, replay func(Record) error) error {
-	salt, isValid, err := parseSegmentHeader(data, sequence)
+func replayLogFile(data []byte, sequence uint64, replay func(RecoveredRecord) error) error {
+	salt, isValid, err := parseLogFileHeader(data, sequence)
 	if !isValid {
 		return err
 	}
-	var records []Record
+	var records []RecoveredRecord
 	lastBatchStart := 0
-	for offset := segmentHeaderBytes; ; {
+	for offset := logFileHeaderBytes; ; {
 		record, flags, isValid := parseRecord(data, offset, sequence, salt)
 		if !isValid {
 			break

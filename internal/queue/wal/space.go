@@ -35,16 +35,16 @@ const (
 // Usage describes the disk space of a Log.
 type Usage struct {
 	Space Space
-	// SegmentBytes is the size of all segments, without spare files.
-	SegmentBytes int64
+	// LogFileBytes is the size of all log files, without spare files.
+	LogFileBytes int64
 	// BudgetBytes is Options.MaxBytes.
 	BudgetBytes int64
-	// UsedPercent is SegmentBytes over the budget.
+	// UsedPercent is LogFileBytes over the budget.
 	UsedPercent int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
 	IsUnderPressure bool
 	// IsAtLastSpare is set if the disk is full and at most one spare is left. No new payload may then be written:
-	// a batch without a file is never synced, and no segment is reclaimed until it is.
+	// a batch without a file is never synced, and no log file is reclaimed until it is.
 	IsAtLastSpare bool
 }
 
@@ -56,11 +56,11 @@ type spareFile struct {
 
 func generateSpareName() string { return fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix) }
 
-// Retain keeps the segment of extent until the matching Release.
+// Retain keeps the log file of extent until the matching Release.
 func (l *Log) Retain(extent Extent) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.segments[extent.Segment].retainedBytes += int64(extent.Size) + recordOverheadBytes
+	l.logFiles[extent.LogFile].retainedBytes += int64(extent.Size) + recordOverheadBytes
 }
 
 // Release undoes Retain. The record that supersedes the extent must be in the open batch.
@@ -68,7 +68,7 @@ func (l *Log) Release(extent Extent) {
 	l.cache.releasePayload(extent)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	s := l.segments[extent.Segment]
+	s := l.logFiles[extent.LogFile]
 	s.retainedBytes -= int64(extent.Size) + recordOverheadBytes
 	s.requiredBatch = l.openBatch.Number
 	if extent.Size > 0 && s.erasure.deadline == 0 {
@@ -80,63 +80,63 @@ func (l *Log) Release(extent Extent) {
 func (l *Log) GetUsage() Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	usage := Usage{SegmentBytes: int64(len(l.segments)) * l.options.SegmentBytes, BudgetBytes: l.options.MaxBytes}
-	reserveBytes := int64(l.options.SpareCount) * l.options.SegmentBytes
+	usage := Usage{LogFileBytes: int64(len(l.logFiles)) * l.options.LogFileBytes, BudgetBytes: l.options.MaxBytes}
+	reserveBytes := int64(l.options.SpareCount) * l.options.LogFileBytes
 	usage.IsAtLastSpare = l.allocationFailed && len(l.spares)-l.unattachedCount <= 1
 	switch {
-	case usage.SegmentBytes >= l.options.MaxBytes+reserveBytes, usage.IsAtLastSpare:
+	case usage.LogFileBytes >= l.options.MaxBytes+reserveBytes, usage.IsAtLastSpare:
 		usage.Space = SpaceExhausted
-	case usage.SegmentBytes >= l.options.MaxBytes, l.allocationFailed:
+	case usage.LogFileBytes >= l.options.MaxBytes, l.allocationFailed:
 		usage.Space = SpaceLow
 	}
-	usage.UsedPercent = 100 * usage.SegmentBytes / l.options.MaxBytes
-	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.SegmentBytes >= l.options.MaxBytes/2
+	usage.UsedPercent = 100 * usage.LogFileBytes / l.options.MaxBytes
+	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.LogFileBytes >= l.options.MaxBytes/2
 	return usage
 }
 
 // CanRewrite reports whether copies of recordCount retained records with payloadBytes in total may be appended. On a full disk,
-// they must leave a quarter of a segment for the records that free space.
+// they must leave a quarter of a log file for the records that free space.
 func (l *Log) CanRewrite(recordCount int, payloadBytes int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	freeBytes := int64(len(l.spares)-l.unattachedCount+1)*l.options.SegmentBytes - l.current.size
-	return !l.allocationFailed || freeBytes-payloadBytes-int64(recordCount)*recordOverheadBytes >= l.options.SegmentBytes/4
+	freeBytes := int64(len(l.spares)-l.unattachedCount+1)*l.options.LogFileBytes - l.current.size
+	return !l.allocationFailed || freeBytes-payloadBytes-int64(recordCount)*recordOverheadBytes >= l.options.LogFileBytes/4
 }
 
-// GetReclaimablePercent returns the part of the budget that is freed once the sparse segments that Open found are relocated.
-// Each Open finishes a segment, however empty it is. The result is rounded down.
+// GetReclaimablePercent returns the part of the budget that is freed once the sparse log files that Open found are relocated.
+// Each Open finishes a log file, however empty it is. The result is rounded down.
 func (l *Log) GetReclaimablePercent() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var reclaimableBytes int64
-	for _, s := range l.segments {
+	for _, s := range l.logFiles {
 		if s.isRecovered && l.isSparse(s) {
-			reclaimableBytes += l.options.SegmentBytes - s.retainedBytes
+			reclaimableBytes += l.options.LogFileBytes - s.retainedBytes
 		}
 	}
 	return 100 * reclaimableBytes / l.options.MaxBytes
 }
 
-func (l *Log) isSparse(s *segment) bool { return s.retainedBytes < l.options.SegmentBytes/2 }
+func (l *Log) isSparse(s *logFile) bool { return s.retainedBytes < l.options.LogFileBytes/2 }
 
-// ListSegmentsToRelocate returns the finished segments of which less than half is retained, or that are overdue for a requested
+// ListLogFilesToRelocate returns the finished log files of which less than half is retained, or that are overdue for a requested
 // erasure, emptiest first.
-func (l *Log) ListSegmentsToRelocate() []uint64 {
+func (l *Log) ListLogFilesToRelocate() []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var sequences []uint64
-	for sequence, s := range l.segments {
+	for sequence, s := range l.logFiles {
 		if s != l.current && s.retainedBytes > 0 && (l.isSparse(s) || s.erasure.isRequested && l.isOverdueLocked(s.erasure)) {
 			sequences = append(sequences, sequence)
 		}
 	}
 	slices.SortFunc(sequences, func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(l.segments[a].retainedBytes, l.segments[b].retainedBytes), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(l.logFiles[a].retainedBytes, l.logFiles[b].retainedBytes), cmp.Compare(a, b))
 	})
 	return sequences
 }
 
-// Maintain reclaims the segments that are no longer needed and refills the reserve of spare files.
+// Maintain reclaims the log files that are no longer needed and refills the reserve of spare files.
 // Call it periodically, from one goroutine. Until a failed allocation succeeds, space is SpaceLow.
 func (l *Log) Maintain() error {
 	var errs []error
@@ -144,8 +144,8 @@ func (l *Log) Maintain() error {
 	if l.maintenanceCount++; l.maintenanceCount%cacheShrinkInterval == 0 {
 		l.cache.shrink()
 	}
-	for _, s := range l.detachUnusedSegments() {
-		errs = append(errs, l.recycleSegment(s))
+	for _, s := range l.detachUnusedLogFiles() {
+		errs = append(errs, l.recycleLogFile(s))
 	}
 	// One at a time, because discarding a file's blocks can block the whole disk for 8 ms.
 	if l.maintenanceCount%spareRemovalInterval != 0 {
@@ -161,7 +161,7 @@ func (l *Log) Maintain() error {
 	var allocationErr error
 	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
 		spare := spareFile{name: generateSpareName()}
-		if spare.file, allocationErr = l.fileSystem.CreateFile(spare.name, l.options.SegmentBytes); allocationErr == nil {
+		if spare.file, allocationErr = l.fileSystem.CreateFile(spare.name, l.options.LogFileBytes); allocationErr == nil {
 			l.addSpare(spare)
 		}
 	}
@@ -171,41 +171,41 @@ func (l *Log) Maintain() error {
 	return errors.Join(append(errs, allocationErr)...)
 }
 
-func (l *Log) detachUnusedSegments() []*segment {
+func (l *Log) detachUnusedLogFiles() []*logFile {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var unused []*segment
-	for sequence, s := range l.segments {
+	var unused []*logFile
+	for sequence, s := range l.logFiles {
 		if s != l.current && s.retainedBytes == 0 && s.readerCount == 0 && s.requiredBatch <= l.syncedNumber {
 			unused = append(unused, s)
-			delete(l.segments, sequence)
+			delete(l.logFiles, sequence)
 		}
 	}
-	slices.SortFunc(unused, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	slices.SortFunc(unused, func(a, b *logFile) int { return cmp.Compare(a.sequence, b.sequence) })
 	return unused
 }
 
 // getSpareLimit returns how many spares to keep. Overwriting allocated blocks takes two thirds as long as writing
-// new ones, and a busy log frees most of its segments at once, so it keeps twice as many spares as it has segments.
+// new ones, and a busy log frees most of its log files at once, so it keeps twice as many spares as it has log files.
 func (l *Log) getSpareLimit() int {
-	return max(3*l.options.SpareCount, min(2*l.countSegments(), l.getSpareCeiling()))
+	return max(3*l.options.SpareCount, min(2*l.countLogFiles(), l.getSpareCeiling()))
 }
 
 func (l *Log) getSpareCeiling() int {
-	budgetCount := int(l.options.MaxBytes / l.options.SegmentBytes)
-	return max(3*l.options.SpareCount, min(budgetCount/4, budgetCount-l.countSegments(), maxSpareCount))
+	budgetCount := int(l.options.MaxBytes / l.options.LogFileBytes)
+	return max(3*l.options.SpareCount, min(budgetCount/4, budgetCount-l.countLogFiles(), maxSpareCount))
 }
 
-func (l *Log) countSegments() int {
+func (l *Log) countLogFiles() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.segments)
+	return len(l.logFiles)
 }
 
-// recycleSegment turns a detached segment into a spare.
-func (l *Log) recycleSegment(s *segment) error {
+// recycleLogFile turns a detached log file into a spare.
+func (l *Log) recycleLogFile(s *logFile) error {
 	spare := spareFile{name: generateSpareName(), file: s.file, erasure: s.erasure}
-	if err := l.fileSystem.RenameFile(formatSegmentName(s.sequence), spare.name); err != nil {
+	if err := l.fileSystem.RenameFile(formatLogFileName(s.sequence), spare.name); err != nil {
 		return errors.Join(err, s.file.Close())
 	}
 	l.addSpare(spare)
@@ -221,7 +221,7 @@ func (l *Log) countSpares() int {
 func (l *Log) addSpare(spare spareFile) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isOverdueLocked(spare.erasure) { // It is the last choice for a new segment.
+	if l.isOverdueLocked(spare.erasure) { // It is the last choice for a new log file.
 		l.spares = slices.Insert(l.spares, 0, spare)
 	} else {
 		l.spares = append(l.spares, spare)
@@ -238,12 +238,12 @@ func (l *Log) takeSpare(keptCount int) (spare spareFile) {
 	return spare
 }
 
-// attachFile gives a new segment the most recently added spare, or else a new file.
-func (l *Log) attachFile(target *segment) error {
-	spare, name := l.takeSpare(0), formatSegmentName(target.sequence)
+// attachFile gives a new log file the most recently added spare, or else a new file.
+func (l *Log) attachFile(target *logFile) error {
+	spare, name := l.takeSpare(0), formatLogFileName(target.sequence)
 	if spare.file == nil {
 		var err error
-		if spare.file, err = l.fileSystem.CreateFile(name, l.options.SegmentBytes); err != nil {
+		if spare.file, err = l.fileSystem.CreateFile(name, l.options.LogFileBytes); err != nil {
 			return err
 		}
 	} else if err := l.fileSystem.RenameFile(spare.name, name); err != nil {

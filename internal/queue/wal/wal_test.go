@@ -16,14 +16,14 @@ import (
 	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
 )
 
-const firstSegmentName = "0000000000000001.wal"
+const firstLogFileName = "0000000000000001.wal"
 
-var testOptions = wal.Options{SegmentBytes: 4096, MaxBytes: 4 * 4096, SpareCount: 2}
+var testOptions = wal.Options{LogFileBytes: 4096, MaxBytes: 4 * 4096, SpareCount: 2}
 
 // openLog returns the metadata of the recovered records, with "!" after a damaged one.
 func openLog(t *testing.T, fileSystem wal.FileSystem) (*wal.Log, []string) {
 	var names []string
-	log, err := wal.Open(fileSystem, testOptions, func(record wal.Record) error {
+	log, err := wal.Open(fileSystem, testOptions, func(record wal.RecoveredRecord) error {
 		name := string(record.Metadata)
 		if record.IsDamaged {
 			name += "!"
@@ -32,7 +32,7 @@ func openLog(t *testing.T, fileSystem wal.FileSystem) (*wal.Log, []string) {
 		return nil
 	})
 	require.NoError(t, err)
-	log.StartSegment()
+	log.StartLogFile()
 	return log, names
 }
 
@@ -91,7 +91,7 @@ func TestFlippedPayloadBitIsReported(t *testing.T) {
 	require.NoError(t, flushLog(log))
 	appendRecord(log, "b")
 	require.NoError(t, flushLog(log))
-	disk.GetContent(firstSegmentName)[extent.Offset] ^= 1
+	disk.GetContent(firstLogFileName)[extent.Offset] ^= 1
 
 	_, err := log.ReadPayload(nil, extent)
 	require.ErrorIs(t, err, wal.ErrCorrupt)
@@ -105,20 +105,20 @@ func TestRecycledFileDoesNotReplayOldRecords(t *testing.T) {
 	extent := appendRecord(log, "a")
 	appendRecord(log, "b")
 	log.Retain(extent)
-	log.StartSegment()
+	log.StartLogFile()
 	appendRecord(log, "c")
 	require.NoError(t, flushLog(log))
 
 	appendRecord(log, "d")
 	log.Release(extent)
 	require.NoError(t, log.Maintain())
-	require.EqualValues(t, 2*4096, log.GetUsage().SegmentBytes, "the release is not synced yet")
+	require.EqualValues(t, 2*4096, log.GetUsage().LogFileBytes, "the release is not synced yet")
 	require.NoError(t, flushLog(log))
 	require.NoError(t, log.Maintain())
 	_, err := log.ReadPayload(nil, extent)
 	require.ErrorIs(t, err, wal.ErrReclaimed)
 
-	log.StartSegment()
+	log.StartLogFile()
 	appendRecord(log, "e") // ends exactly where "b" starts
 	require.NoError(t, flushLog(log))
 	_, names := openLog(t, disk)
@@ -138,7 +138,7 @@ func TestFullDiskUsesTheReserveAndRecovers(t *testing.T) {
 		require.ErrorIs(t, log.Maintain(), syscall.ENOSPC)
 		require.Equal(t, expected, log.GetUsage().Space)
 		if expected == wal.SpaceLow {
-			log.StartSegment()
+			log.StartLogFile()
 		}
 	}
 	appendRecord(log, "trim")
@@ -159,14 +159,14 @@ func TestPayloadsLeaveASpareForTheRecordsThatFreeSpace(t *testing.T) {
 	appendRecord(log, "checkpoint")
 	require.NoError(t, flushLog(log))
 	require.ErrorIs(t, log.Maintain(), syscall.ENOSPC)
-	// One batch spans several segments, so no spare is taken before the flush.
+	// One batch spans several log files, so no spare is taken before the flush.
 	for !log.GetUsage().IsAtLastSpare {
-		require.Less(t, log.GetUsage().SegmentBytes, 10*testOptions.SegmentBytes)
-		log.StartSegment()
+		require.Less(t, log.GetUsage().LogFileBytes, 10*testOptions.LogFileBytes)
+		log.StartLogFile()
 		log.Retain(appendRecord(log, "a"))
 	}
 	require.Equal(t, wal.SpaceExhausted, log.GetUsage().Space)
-	log.StartSegment()
+	log.StartLogFile()
 	appendRecord(log, "trim")
 	require.NoError(t, flushLog(log))
 }
@@ -182,14 +182,14 @@ func TestDirectoryIsLockedAndKeepsFreeSpace(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
-func TestBusyLogRecyclesItsSegmentsAndAnIdleOneRemovesThem(t *testing.T) {
-	const segmentCount = 20
+func TestBusyLogRecyclesItsLogFilesAndAnIdleOneRemovesThem(t *testing.T) {
+	const logFileCount = 20
 	disk, options := waltest.NewFileSystem(), testOptions
 	options.MaxBytes = 1 << 20
-	log, err := wal.Open(disk, options, func(wal.Record) error { return nil })
+	log, err := wal.Open(disk, options, func(wal.RecoveredRecord) error { return nil })
 	require.NoError(t, err)
-	for range segmentCount {
-		log.StartSegment()
+	for range logFileCount {
+		log.StartLogFile()
 		appendRecord(log, "a")
 		require.NoError(t, flushLog(log))
 	}
@@ -201,25 +201,25 @@ func TestBusyLogRecyclesItsSegmentsAndAnIdleOneRemovesThem(t *testing.T) {
 		require.NoError(t, err)
 		return len(names)
 	}
-	require.Equal(t, segmentCount, countFilesAfterMaintenance(1))
-	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(10*segmentCount))
+	require.Equal(t, logFileCount, countFilesAfterMaintenance(1))
+	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(10*logFileCount))
 }
 
 func TestMaintenanceRemovesOneFileAtATime(t *testing.T) {
-	const segmentCount = 20
+	const logFileCount = 20
 	disk := waltest.NewFileSystem()
 	log, _ := openLog(t, disk)
-	for range segmentCount - 1 {
+	for range logFileCount - 1 {
 		appendRecord(log, "a")
-		log.StartSegment()
+		log.StartLogFile()
 	}
 	appendRecord(log, "a")
 	require.NoError(t, flushLog(log))
-	for callCount := 1; callCount <= segmentCount; callCount++ {
+	for callCount := 1; callCount <= logFileCount; callCount++ {
 		require.NoError(t, log.Maintain())
 		names, err := disk.ListFiles()
 		require.NoError(t, err)
-		require.Len(t, names, max(segmentCount-callCount, 1+3*testOptions.SpareCount))
+		require.Len(t, names, max(logFileCount-callCount, 1+3*testOptions.SpareCount))
 	}
 }
 
@@ -237,17 +237,17 @@ func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(da
 
 func TestLargeBatchesReuseTheirBuffers(t *testing.T) {
 	const batchBytes, batchCount = 20 << 20, 10
-	log, err := wal.Open(discardingFileSystem{waltest.NewFileSystem()}, wal.Options{SegmentBytes: 32 << 20, MaxBytes: 1 << 40}, nil)
+	log, err := wal.Open(discardingFileSystem{waltest.NewFileSystem()}, wal.Options{LogFileBytes: 32 << 20, MaxBytes: 1 << 40}, nil)
 	require.NoError(t, err)
-	log.StartSegment()
+	log.StartLogFile()
 	payload := make([]byte, 16<<10)
 	measureAllocatedBytes := func() uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for range batchCount {
 			for range batchBytes / len(payload) {
-				if log.IsSegmentFull() {
-					log.StartSegment()
+				if log.IsLogFileFull() {
+					log.StartLogFile()
 				}
 				log.Append([]byte("a"), payload, 0)
 			}

@@ -27,7 +27,7 @@ func requireRoundTrip[Message any](t *testing.T, body []byte, decode func([]byte
 func FuzzDecodeStream(f *testing.F) {
 	payload := []byte("record")
 	request := wire.Request{ID: 1, Operation: wire.OperationAppend, Partition: 2, Tenant: 1 << 60, Payload: payload, Checksum: crc32c.Checksum(payload)}
-	reply := wire.Reply{ID: 1, Status: queue.Status{Sealed: true, SealPayload: payload}, Generation: 9, RecordSizes: []uint32{1, 1 << 20}}
+	reply := wire.Reply{ID: 1, Status: queue.Status{Sealed: true, SealPayload: payload}, LogGeneration: 9, RecordSizes: []uint32{1, 1 << 20}}
 	relay := wire.RelayRequest{Target: "queue-1", Stream: wire.StreamReads}
 	f.Add(request.AppendFrame(nil))
 	f.Add(reply.AppendFrame(nil))

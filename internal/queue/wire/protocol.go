@@ -50,7 +50,7 @@ const (
 	OperationDelete
 	OperationStatus
 	OperationRead
-	// OperationRaiseFloor has the floor in Reference.Epoch.
+	// OperationRaiseFloor has the floor in Reference.PayloadEpoch.
 	OperationRaiseFloor
 	// OperationFlush is OperationStatus after the leader has applied every entry that its log had at the request.
 	OperationFlush
@@ -85,7 +85,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer)
 	buffer = AppendUints(buffer, r.ID, uint64(r.Operation), uint64(r.Partition), r.Tenant, r.UploadID, uint64(r.UploadOffset),
 		r.Position.Offset, r.Position.Checksum, uint64(r.MaxBytes), uint64(r.MinWait), uint64(r.MaxWait), uint64(r.Checksum),
-		r.Reference.Epoch, uint64(r.Reference.Bytes))
+		r.Reference.PayloadEpoch, uint64(r.Reference.Bytes))
 	return EndFrame(AppendBytes(buffer, r.Payload), start)
 }
 
@@ -96,7 +96,7 @@ func DecodeRequest(body []byte) (Request, error) {
 		ID: d.ReadUint(), Operation: Operation(d.ReadUint()), Partition: d.ReadUint32(), Tenant: d.ReadUint(),
 		UploadID: d.ReadUint(), UploadOffset: d.ReadUint32(), Position: d.ReadPosition(), MaxBytes: d.ReadUint32(),
 		MinWait: time.Duration(d.ReadUint()), MaxWait: time.Duration(d.ReadUint()), Checksum: d.ReadUint32(),
-		Reference: queue.Reference{Epoch: d.ReadUint(), Bytes: d.ReadUint32()}, Payload: d.ReadBytes(),
+		Reference: queue.Reference{PayloadEpoch: d.ReadUint(), Bytes: d.ReadUint32()}, Payload: d.ReadBytes(),
 	}
 	if actual := crc32c.Checksum(r.Payload); actual != r.Checksum {
 		return Request{}, fmt.Errorf("%w: payload checksum is %08x, expected %08x", ErrMalformed, actual, r.Checksum)
@@ -163,9 +163,9 @@ type Reply struct {
 	NodeBytes int64
 	// Next is the position after the records of a read.
 	Next queue.Position
-	// Generation and GenerationEnd are those of a queue.ReadResult.
-	Generation    uint64
-	GenerationEnd queue.Position
+	// LogGeneration and LogGenerationEnd are those of a queue.ReadResult.
+	LogGeneration    uint64
+	LogGenerationEnd queue.Position
 	// RecordSizes lists the payloads that follow the reply to a read.
 	RecordSizes []uint32
 	// Tail, UsedPercent and BudgetBytes are set in the reply to OperationStatus and OperationFlush.
@@ -182,7 +182,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		s.End.Offset, s.End.Checksum, uint64(s.BacklogBytes), EncodeBool(s.Sealed))
 	buffer = AppendBytes(buffer, s.SealPayload)
 	buffer = AppendUints(buffer, uint64(r.NodeBytes), r.Next.Offset, r.Next.Checksum,
-		r.Generation, r.GenerationEnd.Offset, r.GenerationEnd.Checksum, uint64(len(r.RecordSizes)))
+		r.LogGeneration, r.LogGenerationEnd.Offset, r.LogGenerationEnd.Checksum, uint64(len(r.RecordSizes)))
 	for _, size := range r.RecordSizes {
 		buffer = AppendUints(buffer, uint64(size))
 	}
@@ -204,7 +204,7 @@ func DecodeReply(body []byte) (Reply, error) {
 		r.Status.SealPayload = bytes.Clone(sealPayload)
 	}
 	r.NodeBytes = int64(d.ReadUint())
-	r.Next, r.Generation, r.GenerationEnd = d.ReadPosition(), d.ReadUint(), d.ReadPosition()
+	r.Next, r.LogGeneration, r.LogGenerationEnd = d.ReadPosition(), d.ReadUint(), d.ReadPosition()
 	for range d.ReadCount() {
 		r.RecordSizes = append(r.RecordSizes, d.ReadUint32())
 	}

@@ -9,11 +9,11 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 )
 
-type epochsKey struct{}
+type ownerEpochsKey struct{}
 
-// WithEpochs returns the context for the claims of uncommitted records. epochs has the epoch in which each partition is read.
-func WithEpochs(ctx context.Context, epochs map[uint32]uint64) context.Context {
-	return context.WithValue(ctx, epochsKey{}, epochs)
+// WithOwnerEpochs returns the context for the claims of uncommitted records. ownerEpochs has the epoch in which each partition is read.
+func WithOwnerEpochs(ctx context.Context, ownerEpochs map[uint32]uint64) context.Context {
+	return context.WithValue(ctx, ownerEpochsKey{}, ownerEpochs)
 }
 
 // Claim returns the winning location of each claim's request. A call can be repeated, by any writer, and gives the same
@@ -43,7 +43,7 @@ func (c *Client) findWinners(ctx context.Context, view *clusterview.View, claims
 		}
 	}
 	for lossIndex, indexes := range indexesByLoss {
-		if err := checkEpochs(ctx, view); err != nil {
+		if err := checkOwnerEpochs(ctx, view); err != nil {
 			return nil, err
 		}
 		repeated := make([]Claim, len(indexes))
@@ -62,12 +62,12 @@ func (c *Client) findWinners(ctx context.Context, view *clusterview.View, claims
 	return winners, nil
 }
 
-// checkEpochs keeps a writer that has read its records before a loss from claiming them after it. Each loss starts a new epoch.
-func checkEpochs(ctx context.Context, view *clusterview.View) error {
-	epochs, _ := ctx.Value(epochsKey{}).(map[uint32]uint64)
-	for id, epoch := range epochs {
-		if partition, _ := view.GetPartition(id); partition.Epoch != epoch {
-			return fmt.Errorf("%w: partition %d has epoch %d: expected %d", metaapi.ErrFenced, id, partition.Epoch, epoch)
+// checkOwnerEpochs keeps a writer that has read its records before a loss from claiming them after it. Each loss starts a new epoch.
+func checkOwnerEpochs(ctx context.Context, view *clusterview.View) error {
+	ownerEpochs, _ := ctx.Value(ownerEpochsKey{}).(map[uint32]uint64)
+	for id, ownerEpoch := range ownerEpochs {
+		if partition, _ := view.GetPartition(id); partition.OwnerEpoch != ownerEpoch {
+			return fmt.Errorf("%w: partition %d has epoch %d: expected %d", metaapi.ErrFenced, id, partition.OwnerEpoch, ownerEpoch)
 		}
 	}
 	return nil

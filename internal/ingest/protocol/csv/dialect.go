@@ -63,7 +63,7 @@ func peekSample(input *bufio.Reader) ([]byte, error) {
 	}
 }
 
-func (d dialect) parseSample(sample []byte) (parsed []record) {
+func (d dialect) parseSample(sample []byte) (parsed []csvRecord) {
 	records := newRecordReader(bufio.NewReader(bytes.NewReader(sample)), d)
 	for len(parsed) < sampleLineCount {
 		next, err := records.readRecord()
@@ -89,7 +89,7 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 	} else if firstLine, _, _ := bytes.Cut(sample, []byte{best.lineEnd}); bytes.ContainsRune(firstLine, '|') && !bytes.ContainsAny(firstLine, separators) {
 		candidates = append(candidates, '|') // Log lines have bars too, so the header must.
 	}
-	var bestRecords []record
+	var bestRecords []csvRecord
 	bestScore := []int{-1}
 	for _, separator := range candidates {
 		candidate := best
@@ -124,7 +124,7 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 	}
 	header := bestRecords[headerIndex]
 	// The last record may be cut short by the end of the sample, and a line of another width is no row.
-	rows := slices.DeleteFunc(bestRecords[headerIndex+1:], func(row record) bool {
+	rows := slices.DeleteFunc(bestRecords[headerIndex+1:], func(row csvRecord) bool {
 		return len(row.cells) != len(header.cells) || row.isUnterminated && len(sample) == SampleBytes
 	})
 	best.headerLine, best.serialColumns = header.line, findSerialColumns(header.cells, rows, timeFieldName)
@@ -133,12 +133,12 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 
 // findHeader returns the index of the first record that has about as many values as most records, and no data other than integers
 // that name columns.
-func findHeader(records []record, timeFieldName string) (int, error) {
+func findHeader(records []csvRecord, timeFieldName string) (int, error) {
 	valueCount, _ := findModalWidth(records, countValues)
 	// One column may lack a name, as an index column does.
-	isWide := func(row record) bool { return countValues(row.cells) >= max(valueCount-1, min(valueCount, 2)) }
-	headerIndex := slices.IndexFunc(records, func(row record) bool { return isWide(row) && isHeader(row.cells) })
-	firstIndex := slices.IndexFunc(records, func(row record) bool { return countValues(row.cells) >= valueCount })
+	isWide := func(row csvRecord) bool { return countValues(row.cells) >= max(valueCount-1, min(valueCount, 2)) }
+	headerIndex := slices.IndexFunc(records, func(row csvRecord) bool { return isWide(row) && isHeader(row.cells) })
+	firstIndex := slices.IndexFunc(records, func(row csvRecord) bool { return countValues(row.cells) >= valueCount })
 	switch {
 	case headerIndex >= 0 && (headerIndex <= firstIndex || hasHeaderEvidence(records[headerIndex:], timeFieldName)):
 		return headerIndex, nil
@@ -151,7 +151,7 @@ func findHeader(records []record, timeFieldName string) (int, error) {
 }
 
 // hasHeaderEvidence reports whether records[0] is more than a row of text: it has a common field name, or text above a column with data.
-func hasHeaderEvidence(records []record, timeFieldName string) bool {
+func hasHeaderEvidence(records []csvRecord, timeFieldName string) bool {
 	for index, cell := range records[0].cells {
 		name := strings.TrimSpace(cell)
 		if name != "" && (name == timeFieldName || eventtime.LookupField([]byte(name)) != nil ||
@@ -164,13 +164,13 @@ func hasHeaderEvidence(records []record, timeFieldName string) bool {
 
 // hasIntegerNames reports whether records[0] is a header whose only data are integers. Either their columns hold text, or the name
 // of a time field is above a column with data.
-func hasIntegerNames(records []record) bool {
+func hasIntegerNames(records []csvRecord) bool {
 	hasTimeColumn, hasNumericColumn := false, false
 	for index, cell := range records[0].cells {
 		switch {
 		case integerPattern.MatchString(cell):
 			hasNumericColumn = hasNumericColumn || hasDataCell(records[1:], index) ||
-				!slices.ContainsFunc(records[1:], func(row record) bool { return namePattern.MatchString(getCell(row.cells, index)) })
+				!slices.ContainsFunc(records[1:], func(row csvRecord) bool { return namePattern.MatchString(getCell(row.cells, index)) })
 		case dataCellPattern.MatchString(cell):
 			return false
 		case eventtime.LookupField([]byte(strings.TrimSpace(cell))) != nil:
@@ -180,18 +180,18 @@ func hasIntegerNames(records []record) bool {
 	return hasTimeColumn || !hasNumericColumn
 }
 
-func hasDataCell(rows []record, columnIndex int) bool {
-	return slices.ContainsFunc(rows, func(row record) bool { return dataCellPattern.MatchString(getCell(row.cells, columnIndex)) })
+func hasDataCell(rows []csvRecord, columnIndex int) bool {
+	return slices.ContainsFunc(rows, func(row csvRecord) bool { return dataCellPattern.MatchString(getCell(row.cells, columnIndex)) })
 }
 
 // nameHeaderlessColumns returns nil unless records have no header, which a column with a timestamp in each of them shows. The last of
 // several records may be cut short. That column is named timestamp, unless the sender has chosen one with timeFieldName.
-func nameHeaderlessColumns(records []record, timeFieldName string) []string {
+func nameHeaderlessColumns(records []csvRecord, timeFieldName string) []string {
 	if len(records) == 0 || len(records[0].cells) < 2 {
 		return nil
 	}
 	for index := range records[0].cells {
-		lacksTimestamp := func(row record) bool {
+		lacksTimestamp := func(row csvRecord) bool {
 			cell := getCell(row.cells, index)
 			return !strings.Contains(cell, ":") || !isTime(cell)
 		}
@@ -207,10 +207,10 @@ func nameHeaderlessColumns(records []record, timeFieldName string) []string {
 }
 
 // findModalWidth returns the most frequent width above 1, or the largest of several, and the number of records that have it.
-func findModalWidth(records []record, measureWidth func(cells []string) int) (modalWidth, recordCount int) {
+func findModalWidth(records []csvRecord, measureWidth func(cells []string) int) (modalWidth, recordCount int) {
 	countByWidth := map[int]int{}
-	for _, record := range records {
-		if width := measureWidth(record.cells); width > 1 {
+	for _, csvRecord := range records {
+		if width := measureWidth(csvRecord.cells); width > 1 {
 			countByWidth[width]++
 			if count := countByWidth[width]; count > recordCount || count == recordCount && width > modalWidth {
 				modalWidth, recordCount = width, count

@@ -20,8 +20,8 @@ const maxRecordSeparators = 500_000
 var errRecordTooLarge = fmt.Errorf("a row exceeds the limit of %d bytes or %d separators; check for a quote that is not closed",
 	protocol.MaxBodyBytes, maxRecordSeparators)
 
-// record is one row of the input. Its cells are valid until the next is read.
-type record struct {
+// csvRecord is one row of the input. Its cells are valid until the next is read.
+type csvRecord struct {
 	cells []string
 	line  int
 	// start and end are offsets in the input.
@@ -94,12 +94,12 @@ func (r *recordReader) Read(buffer []byte) (int, error) {
 }
 
 // readRecord returns the next record that has a value, or io.EOF.
-func (r *recordReader) readRecord() (record, error) {
+func (r *recordReader) readRecord() (csvRecord, error) {
 	for {
 		r.text, r.separatorCount, r.isAtEnd = r.text[:0], 0, false
 		cells, err := r.parser.Read()
 		if r.failure != nil {
-			return record{}, r.failure
+			return csvRecord{}, r.failure
 		}
 		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
 		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
@@ -111,13 +111,13 @@ func (r *recordReader) readRecord() (record, error) {
 			}
 			cells = strings.Split(strings.TrimSuffix(string(line), "\r"), string(rune(r.separator)))
 		} else if err != nil {
-			return record{}, err
+			return csvRecord{}, err
 		}
 		line := 1 + r.lineCount + bytes.Count(r.text[:start], []byte("\n"))
 		r.lineCount, r.offset = r.lineCount+bytes.Count(r.text, []byte("\n")), r.offset+int64(len(r.text))
 		if countValues(cells) > 0 && (line > 1 || !r.hasDirectiveLine) {
 			r.maxCellCount = max(r.maxCellCount, len(cells))
-			return record{
+			return csvRecord{
 				cells: cells, line: line, start: r.offset - int64(len(r.text)-start), end: r.offset,
 				hasInvalidQuotes: hasInvalidQuotes, hasOpenQuote: hasOpenQuote, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n")),
 			}, nil

@@ -46,7 +46,7 @@ func parseDayCount(cell string) (days float64, decimalCount int) {
 }
 
 // measureDayCounts reports whether column index has values, all from minDays to below maxDays, and the most decimals of one.
-func measureDayCounts(rows []record, index int, minDays, maxDays float64) (maxDecimalCount int, isInRange bool) {
+func measureDayCounts(rows []csvRecord, index int, minDays, maxDays float64) (maxDecimalCount int, isInRange bool) {
 	for _, row := range rows {
 		if cell := getCell(row.cells, index); cell != "" {
 			days, decimalCount := parseDayCount(cell)
@@ -61,7 +61,7 @@ func measureDayCounts(rows []record, index int, minDays, maxDays float64) (maxDe
 
 // findSerialColumns finds the serial dates of a table that has no other time, from its first rows. Unless timeFieldName is empty,
 // only that column may have them.
-func findSerialColumns(header []string, rows []record, timeFieldName string) serialColumns {
+func findSerialColumns(header []string, rows []csvRecord, timeFieldName string) serialColumns {
 	found := noSerialColumns
 	for index := range header {
 		name := getCell(header, index)
@@ -73,7 +73,7 @@ func findSerialColumns(header []string, rows []record, timeFieldName string) ser
 		}
 		decimalCount, isSerial := measureDayCounts(rows, index, minSerial, maxSerial)
 		switch {
-		case !isSerial && slices.ContainsFunc(rows, func(row record) bool { return isTime(getCell(row.cells, index)) }):
+		case !isSerial && slices.ContainsFunc(rows, func(row csvRecord) bool { return isTime(getCell(row.cells, index)) }):
 			return noSerialColumns
 		case !isSerial || found != noSerialColumns:
 		case decimalCount >= secondDecimalCount, decimalCount > 0 && (timeFieldName != "" || field.IsInstant()):

@@ -128,8 +128,8 @@ func PrepareRestoredKeys(store OfflineStore, revision int64) error {
 	for _, prefix := range []string{schema.SessionPrefix, schema.SelectElectionKey(version), schema.UploadLeasePrefix, schema.UploadFencePrefix, schema.FullKey, schema.HaltedKey} {
 		store.DeleteRange(prefix, clientv3.GetPrefixRangeEnd(prefix))
 	}
-	generationCount := clusterview.GetRestoreGeneration(revision) + 1 - clusterview.GetRestoreGeneration(restore.Revision)
-	store.Put(schema.NextPartitionKey, schema.EncodeValue(schema.PartitionCounter{NextID: counter.NextID + uint32(generationCount)*restorePartitionIDGap}))
+	restoreGenerationCount := clusterview.GetRestoreGeneration(revision) + 1 - clusterview.GetRestoreGeneration(restore.Revision)
+	store.Put(schema.NextPartitionKey, schema.EncodeValue(schema.PartitionCounter{NextID: counter.NextID + uint32(restoreGenerationCount)*restorePartitionIDGap}))
 	store.Put(schema.ChangeLogKey, schema.EncodeValue(LogState{}))
 	store.Put(schema.EntryHeadKey, "")
 	store.Put(schema.EntrySwapKey, "")

@@ -78,7 +78,7 @@ func (c Store) AcceptRestoreLoss(ctx context.Context, hasLostCommits bool, losse
 
 func (c Store) adoptPartition(ctx context.Context, partition clusterview.Partition) error {
 	key := schema.FormatPartitionKey(schema.PositionPrefix, partition.ID)
-	partition.State, partition.Epoch = clusterview.PartitionDraining, 1
+	partition.State, partition.OwnerEpoch = clusterview.PartitionDraining, 1
 	_, err := c.etcd.UpdateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[key] != nil {
 			return nil, nil

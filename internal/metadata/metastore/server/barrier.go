@@ -34,7 +34,7 @@ type barrierResponse struct {
 	Members   []memberDescription
 }
 
-// runBarrier is the leader's side of the barrier in gate.go.
+// runBarrier is the leader's side of the barrier in rejoin_check.go.
 func (m *member) runBarrier(ctx context.Context, request *barrierRequest) (*barrierResponse, error) {
 	running := m.running.Load()
 	if running == nil {

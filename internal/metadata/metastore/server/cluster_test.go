@@ -97,7 +97,7 @@ func startSoleMember(t *testing.T) (*member, *runningMember) {
 	t.Cleanup(func() { n.Close() })
 	m, err := newMember(n, planned.config)
 	require.NoError(t, err)
-	plan, err := m.passGate(t.Context())
+	plan, err := m.passRejoinCheck(t.Context())
 	require.NoError(t, err)
 	running, err := m.startEtcd(plan)
 	require.NoError(t, err)
@@ -202,7 +202,7 @@ func (c *testCluster) waitUntilServing() {
 	}
 }
 
-// requireWaiting checks that a member is held at the gate for the given reason.
+// requireWaiting checks that a member is held in the rejoin check for the given reason.
 func (c *testCluster) requireWaiting(index int, reason string) {
 	c.t.Helper()
 	m := c.members[index].member

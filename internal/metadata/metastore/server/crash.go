@@ -16,7 +16,7 @@ const (
 )
 
 // recordCrashes makes the runtime copy a fatal panic to path, and reports whether the previous process left one there.
-// Some damage to a database shows only as a panic, and would otherwise recur at every start.
+// Some corruption of a database shows only as a panic, and would otherwise recur at every start.
 func recordCrashes(path string) (hasCrashed bool, err error) {
 	if previous, err := os.Stat(path); err == nil {
 		hasCrashed = previous.Size() > 0

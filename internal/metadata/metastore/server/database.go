@@ -23,7 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// databaseState is the part of etcd's database that the gate needs.
+// databaseState is the part of etcd's database that the rejoin check needs.
 type databaseState struct {
 	appliedIndex                                      uint64
 	members                                           []*membership.Member

@@ -26,12 +26,12 @@ import (
 )
 
 const (
-	// damageMarkerName is a file in etcd's directory that records a failed hash comparison.
-	damageMarkerName = "damaged"
-	lockTimeout      = 5 * time.Second
+	// corruptionMarkerName is a file in etcd's directory that records a failed hash comparison.
+	corruptionMarkerName = "damaged"
+	lockTimeout          = 5 * time.Second
 )
 
-// accessErrors say nothing about a disk's contents. A member that took one for damage would report an empty log, and a
+// accessErrors say nothing about a disk's contents. A member that took one for corruption would report an empty log, and a
 // majority of such members would wait for a restore.
 var accessErrors = []error{
 	bbolterrors.ErrTimeout, fs.ErrPermission,
@@ -44,9 +44,9 @@ type disk struct {
 	logger    *zap.Logger
 }
 
-// diskState is the result of inspecting a disk. It is zero for an empty one, and has only damage set for a damaged one.
+// diskState is the result of inspecting a disk. It is zero for an empty one, and has only corruption set for a damaged one.
 type diskState struct {
-	damage              error
+	corruption          error
 	clusterID, memberID uint64
 	lastTerm, lastIndex uint64
 	members             []*membership.Member
@@ -71,7 +71,7 @@ func (d disk) inspectFiles() (diskState, error) {
 		return diskState{}, fmt.Errorf("%s is inaccessible or used by another process: %w", d.directory, err)
 	}
 	if err != nil {
-		return diskState{damage: err}, nil //nolint:nilerr // Damage is a result, not a failure.
+		return diskState{corruption: err}, nil //nolint:nilerr // Corruption is a result, not a failure.
 	}
 	return state, nil
 }
@@ -84,7 +84,7 @@ func (d disk) readState() (state diskState, err error) {
 			err = fmt.Errorf("malformed data: %v", cause)
 		}
 	}()
-	if reason, err := os.ReadFile(filepath.Join(d.directory, damageMarkerName)); err == nil {
+	if reason, err := os.ReadFile(filepath.Join(d.directory, corruptionMarkerName)); err == nil {
 		return state, errors.New(string(reason))
 	}
 	database, err := readDatabase(datadir.ToBackendFileName(d.directory))
@@ -203,7 +203,7 @@ func (d disk) replaceWithEmptyLog(header logHeader) error {
 
 // markDamaged makes every later inspection report reason.
 func (d disk) markDamaged(reason error) error {
-	return os.WriteFile(filepath.Join(d.directory, damageMarkerName), []byte(reason.Error()), 0o600)
+	return os.WriteFile(filepath.Join(d.directory, corruptionMarkerName), []byte(reason.Error()), 0o600)
 }
 
 // discard empties the disk. The previous contents stay beside it, for an operator, until the next discard.

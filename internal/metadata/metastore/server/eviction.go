@@ -15,7 +15,7 @@ import (
 )
 
 // evictDeadVoters makes the leader remove the voters that have had no lease and given no answer for m.evictionDelay, until ctx ends. A dead
-// voter raises the majority, and blocks the gate's comparison. An evicted member returns as a learner with a new ID and an empty disk.
+// voter raises the majority, and blocks the rejoin check's comparison. An evicted member returns as a learner with a new ID and an empty disk.
 //
 // Invariant: safety does not depend on the member being dead. etcd applies one change at a time, and refuses one that would lose the quorum.
 func (m *member) evictDeadVoters(ctx context.Context, server *etcdserver.EtcdServer, nodes metastore.NodeStore, views clusterview.ViewSource) error {

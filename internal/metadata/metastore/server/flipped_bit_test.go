@@ -93,7 +93,7 @@ func (c *testCluster) waitUntilRebuilt() {
 	})
 }
 
-// startClusterWithoutComparisons leaves only the checksums to find damage.
+// startClusterWithoutComparisons leaves only the checksums to find corruption.
 func startClusterWithoutComparisons(t *testing.T) *testCluster {
 	c := newTestCluster(t, 3)
 	for _, m := range c.members {

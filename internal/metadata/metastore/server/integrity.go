@@ -26,7 +26,7 @@ type hashRequest struct {
 type hashResponse struct {
 	Hash            uint32
 	CompactRevision int64
-	Witness         witness
+	Verification    verificationState `cbor:"Witness"`
 }
 
 // getHash hashes this member's keys up to a revision.
@@ -40,13 +40,13 @@ func (m *member) getHash(ctx context.Context, request *hashRequest) (*hashRespon
 	if !request.IsCachedOnly {
 		response, err := hashKeys(ctx, server.KV(), running.database.load, request.Revision)
 		if err = cmp.Or(running.getCorruption(), err); err == nil {
-			response.Witness = m.describeWitness(running)
+			response.Verification = m.getVerificationState(running)
 		}
 		return response, err
 	}
 	for _, hash := range server.KV().HashStorage().Hashes() {
 		if hash.Revision == request.Revision && running.getCorruption() == nil {
-			return &hashResponse{Hash: hash.Hash, CompactRevision: hash.CompactRevision, Witness: m.describeWitness(running)}, nil
+			return &hashResponse{Hash: hash.Hash, CompactRevision: hash.CompactRevision, Verification: m.getVerificationState(running)}, nil
 		}
 	}
 	return nil, fmt.Errorf("no compaction to revision %d is recorded", request.Revision)
@@ -63,12 +63,12 @@ func (m *member) compareHash(ctx context.Context, request *hashRequest, timeout 
 	}
 	timeout += (maxHashSlowdown - 1) * time.Since(start)
 	defer time.AfterFunc(timeout, cancel).Stop()
-	answers := newComparison(m.running.Load(), own.Witness, own.Hash)
+	answers := newComparison(m.running.Load(), own.Verification, own.Hash)
 	for other := range responses {
 		if other.CompactRevision != own.CompactRevision {
 			continue
 		}
-		if result := answers.addAnswer(other.Witness, other.Hash); result != verdictUnknown {
+		if result := answers.addAnswer(other.Verification, other.Hash); result != verdictUnknown {
 			return result
 		}
 	}

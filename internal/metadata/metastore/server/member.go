@@ -1,4 +1,4 @@
-// Package server runs one member of the metadata store: embedded etcd with mutual TLS, behind a gate that keeps a member
+// Package server runs one member of the metadata store: embedded etcd with mutual TLS, behind a rejoin check that keeps a member
 // with an empty, old or damaged disk from voting or answering. It also compacts the history and bounds the size.
 package server
 
@@ -25,7 +25,7 @@ const restartDelay = 200 * time.Millisecond
 
 var errRemoved = errors.New("etcd stopped, because this member was removed from the cluster")
 
-// member is one metastore process. It alternates between waiting at the gate and running etcd.
+// member is one metastore process. It alternates between waiting in the rejoin check and running etcd.
 type member struct {
 	node                        *node.Node
 	name                        string
@@ -38,16 +38,16 @@ type member struct {
 	tlsFiles  transport.TLSInfo
 	clientTLS *tls.Config
 	logger    *slog.Logger
-	// hasCrashed is true if the previous process ended in a panic, until the gate has taken that into account.
+	// hasCrashed is true if the previous process ended in a panic, until the rejoin check has taken that into account.
 	hasCrashed bool
 	// wasRemoved is true once etcd has stopped because its ID was removed.
 	wasRemoved    bool
 	evictionDelay time.Duration
 
-	// gateReport is nil while the disk is being inspected. running is nil while etcd is not running.
-	gateReport atomic.Pointer[report]
-	running    atomic.Pointer[runningMember]
-	// waitReason is why the gate was last closed, or nil.
+	// rejoinReport is nil while the disk is being inspected. running is nil while etcd is not running.
+	rejoinReport atomic.Pointer[report]
+	running      atomic.Pointer[runningMember]
+	// waitReason is why the member last had to wait, or nil.
 	waitReason atomic.Pointer[string]
 	// lastCallError explains why a member counts as unreachable: it may have another secret or release.
 	lastCallError atomic.Pointer[error]
@@ -57,7 +57,7 @@ type member struct {
 func (m *member) run(ctx context.Context) error {
 	for {
 		err := m.runOnce(ctx)
-		m.gateReport.Store(nil)
+		m.rejoinReport.Store(nil)
 		switch _, isTransient := errors.AsType[joinError](err); {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // Any error is a result of the shutdown.
@@ -81,7 +81,7 @@ func (m *member) run(ctx context.Context) error {
 type joinError struct{ error }
 
 func (m *member) runOnce(ctx context.Context) error {
-	plan, err := m.passGate(ctx)
+	plan, err := m.passRejoinCheck(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (m *member) runEtcd(ctx context.Context, plan startPlan) error {
 	}
 	m.running.Store(running)
 	defer func() {
-		m.gateReport.Store(nil)
+		m.rejoinReport.Store(nil)
 		m.running.Store(nil)
 		running.stop()
 	}()

@@ -52,10 +52,10 @@ func (d offlineDatabase) discardHistory() error {
 	return d.backend.Defrag()
 }
 
-// raiseGeneration moves a lower revision into generation, with an empty record, as etcd's restore does. REQUIRES: only close follows.
-func (d offlineDatabase) raiseGeneration(generation int64) {
+// raiseRestoreGeneration moves a lower revision into restoreGeneration, with an empty record, as etcd's restore does. REQUIRES: only close follows.
+func (d offlineDatabase) raiseRestoreGeneration(restoreGeneration int64) {
 	revision := d.store.Rev()
-	if increase := generation - clusterview.GetRestoreGeneration(revision); increase > 0 {
+	if increase := restoreGeneration - clusterview.GetRestoreGeneration(revision); increase > 0 {
 		transaction := d.backend.BatchTx()
 		transaction.LockOutsideApply()
 		defer transaction.Unlock()

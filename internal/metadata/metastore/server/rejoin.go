@@ -21,7 +21,7 @@ import (
 
 const (
 	reportTimeout = time.Second
-	// The gate polls quickly at first, for fast starts, and slows down during an outage.
+	// The rejoin check polls quickly at first, for fast starts, and slows down during an outage.
 	minPollInterval = 20 * time.Millisecond
 	maxPollInterval = 500 * time.Millisecond
 	waitLogInterval = 5 * time.Second
@@ -38,8 +38,8 @@ type startPlan struct {
 	members []memberDescription
 }
 
-// passGate waits until this member may start etcd, and prepares its disk.
-func (m *member) passGate(ctx context.Context) (startPlan, error) {
+// passRejoinCheck waits until this member may start etcd, and prepares its disk.
+func (m *member) passRejoinCheck(ctx context.Context) (startPlan, error) {
 	state, err := m.disk.inspectFiles()
 	if err != nil {
 		return startPlan{}, err
@@ -49,24 +49,24 @@ func (m *member) passGate(ctx context.Context) (startPlan, error) {
 		if count, err := m.disk.incrementCrashCount(); err != nil {
 			return startPlan{}, err
 		} else if count >= maxCrashCount {
-			state = diskState{damage: fmt.Errorf("%d processes have panicked since it was last verified", count)}
+			state = diskState{corruption: fmt.Errorf("%d processes have panicked since it was last verified", count)}
 		}
 	}
-	if state.damage != nil {
-		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.damage)
+	if state.corruption != nil {
+		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.corruption)
 	}
 	self := report{
 		Name: m.name, PeerURL: m.peerURL, Origin: m.origin,
-		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.damage != nil,
+		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.corruption != nil,
 		IsRemoved: state.lastIndex > 0 && !slices.ContainsFunc(state.members, func(m *membership.Member) bool { return uint64(m.ID) == state.memberID }),
 		ClusterID: state.clusterID, MemberID: state.memberID, Voters: mapVoterIDs(state.members),
 	}
-	m.gateReport.Store(&self)
+	m.rejoinReport.Store(&self)
 
 	lastLogTime := time.Now()
 	for interval := minPollInterval; ; interval = min(interval+interval/20, maxPollInterval) {
-		plan, err := m.tryGate(ctx, self, state)
-		if _, isWaiting := errors.AsType[gateClosedError](err); !isWaiting {
+		plan, err := m.tryRejoinCheck(ctx, self, state)
+		if _, isWaiting := errors.AsType[rejoinWaitError](err); !isWaiting {
 			return plan, err
 		}
 		if time.Since(lastLogTime) >= waitLogInterval {
@@ -90,20 +90,20 @@ func (m *member) takeLastCallError() error {
 	return nil
 }
 
-// gateClosedError is the reason for which a member keeps waiting.
-type gateClosedError string
+// rejoinWaitError is the reason for which a member keeps waiting.
+type rejoinWaitError string
 
-func (e gateClosedError) Error() string { return string(e) }
+func (e rejoinWaitError) Error() string { return string(e) }
 
-// tryGate runs one round of the gate.
-func (m *member) tryGate(ctx context.Context, self report, state diskState) (startPlan, error) {
+// tryRejoinCheck runs one round of the rejoin check.
+func (m *member) tryRejoinCheck(ctx context.Context, self report, state diskState) (startPlan, error) {
 	configured, others := slices.Sorted(maps.Keys(m.config.Members)), m.collectReports(ctx)
 	if m.wasRemoved && slices.ContainsFunc(others, func(r report) bool {
 		return r.IsCaughtUp && r.LastIndex >= self.LastIndex && r.Voters[m.name] == 0 && !slices.Contains(r.Evicted, m.name)
 	}) {
 		return startPlan{}, errors.New("an operator removed this member from the cluster")
 	}
-	next := decideGateAction(self, others, configured)
+	next := decideRejoinAction(self, others, configured)
 	if err := checkVoterNames(self, others); err != nil {
 		return startPlan{}, err
 	}
@@ -114,10 +114,10 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 	if next.action == actionStart {
 		announced := self
 		announced.IsRunning = true
-		m.gateReport.Store(&announced)
+		m.rejoinReport.Store(&announced)
 		others = m.collectReports(ctx)
-		if next = decideGateAction(self, others, configured); next.action != actionStart {
-			m.gateReport.Store(new(self))
+		if next = decideRejoinAction(self, others, configured); next.action != actionStart {
+			m.rejoinReport.Store(new(self))
 		}
 	}
 	if failpoint.IsSet("disable/rejoin-gate") && next.action != actionCreate &&
@@ -132,11 +132,11 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 	header := next.logHeader
 	switch next.action {
 	case actionWait:
-		return plan, gateClosedError(next.reason)
+		return plan, rejoinWaitError(next.reason)
 	case actionRequestBarrier:
 		response, err := m.requestBarrier(ctx, next.leader, others)
 		if err != nil {
-			return plan, gateClosedError(fmt.Sprintf("request a barrier from %s: %v", next.leader, err))
+			return plan, rejoinWaitError(fmt.Sprintf("request a barrier from %s: %v", next.leader, err))
 		}
 		header, plan.members = logHeader{clusterID: response.ClusterID, term: response.Term}, response.Members
 		for _, other := range response.Members {
@@ -154,9 +154,9 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 	if !isDiskUsable {
 		self.LastTerm, self.LastIndex, self.MemberID, self.IsDamaged, self.Voters = 0, 0, 0, false, nil
 	}
-	m.gateReport.Store(&self)
+	m.rejoinReport.Store(&self)
 	m.hasCrashed = false
-	m.logger.Info("passed the rejoin gate", "new_cluster", plan.isNewCluster, "term", header.term, "last_index", self.LastIndex)
+	m.logger.Info("passed the rejoin check", "new_cluster", plan.isNewCluster, "term", header.term, "last_index", self.LastIndex)
 	switch {
 	case isDiskUsable:
 		return plan, m.disk.raiseTerm(header.term)
@@ -250,13 +250,13 @@ func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServe
 	})
 }
 
-// getReport answers another member that is at the gate.
+// getReport answers another member that is in the rejoin check.
 func (m *member) getReport() (*report, error) {
-	gateReport := m.gateReport.Load()
-	if gateReport == nil {
+	rejoinReport := m.rejoinReport.Load()
+	if rejoinReport == nil {
 		return nil, errors.New("the member is inspecting its disk")
 	}
-	r := *gateReport
+	r := *rejoinReport
 	if running := m.running.Load(); running != nil {
 		server := running.etcd.Server
 		r.IsListening, r.IsLeader = true, server.Leader() == server.MemberID()

@@ -75,7 +75,7 @@ func TestMemberRejoinsRunningCluster(t *testing.T) {
 	}
 }
 
-// Members 0 and 1 acknowledge writes that member 2 lacks. Without the gate, 1 and 2 would elect a leader and lose them.
+// Members 0 and 1 acknowledge writes that member 2 lacks. Without the rejoin check, 1 and 2 would elect a leader and lose them.
 func TestMemberWaitsForTheOnlyOtherCurrentMember(t *testing.T) {
 	for name, prepare := range diskFaults {
 		t.Run(name, func(t *testing.T) {
@@ -184,7 +184,7 @@ func TestMemberIgnoresHeartbeatOfDeposedLeader(t *testing.T) {
 			defer n.Close()
 			m, err := newMember(n, config)
 			require.NoError(t, err)
-			plan, err := m.passGate(ctx)
+			plan, err := m.passRejoinCheck(ctx)
 			require.NoError(t, err)
 			c.stop(0, 2) // Otherwise a message of the current term could arrive first.
 			running, err := m.startEtcd(plan)

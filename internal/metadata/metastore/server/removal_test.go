@@ -42,7 +42,7 @@ func TestMemberDetectsItsRemovalBeforeItHasCaughtUp(t *testing.T) {
 	require.NoError(t, m.disk.discard())
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	plan, err := m.passGate(ctx)
+	plan, err := m.passRejoinCheck(ctx)
 	require.NoError(t, err)
 	c.removeMember("member-2")
 	require.ErrorIs(t, m.runEtcd(ctx, plan), errRemoved)

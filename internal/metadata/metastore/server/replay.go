@@ -18,8 +18,8 @@ import (
 
 // ChangeLog is the bucket's record of the cluster. backup.Replayer implements it.
 type ChangeLog interface {
-	// FindLastGeneration returns the generation of the cluster's last finished restore.
-	FindLastGeneration(ctx context.Context, storageID string) (int64, error)
+	// FindLastRestoreGeneration returns the generation of the cluster's last finished restore.
+	FindLastRestoreGeneration(ctx context.Context, storageID string) (int64, error)
 	// VisitOverlap calls visit for the logged changes at revisions that base has, but has not recorded as logged.
 	VisitOverlap(ctx context.Context, base recovery.DatabaseState, visit func(recovery.Change) error) error
 	// ReplayChanges calls apply for each logged revision after base, in order. It reports whether it reached the end of the log.
@@ -73,7 +73,7 @@ func (d offlineDatabase) replayLog(ctx context.Context, location clusterview.Log
 	}); err != nil {
 		return result, err
 	}
-	generation, err := log.FindLastGeneration(ctx, storageID)
+	restoreGeneration, err := log.FindLastRestoreGeneration(ctx, storageID)
 	if err != nil {
 		return result, err
 	}
@@ -84,7 +84,7 @@ func (d offlineDatabase) replayLog(ctx context.Context, location clusterview.Log
 	if err == nil {
 		err = d.discardHistory()
 	}
-	d.raiseGeneration(generation)
+	d.raiseRestoreGeneration(restoreGeneration)
 	return result, err
 }
 

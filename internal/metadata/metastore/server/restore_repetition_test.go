@@ -29,7 +29,7 @@ func TestRepeatedFinishKeepsTheEntriesOfPacksThatMayReturn(t *testing.T) {
 	require.Equal(t, []string{pack}, f.listEntryObjects())
 }
 
-func TestBackupWithoutStorageIDGetsANewGenerationForEachRestore(t *testing.T) {
+func TestBackupWithoutStorageIDGetsANewRestoreGenerationForEachRestore(t *testing.T) {
 	f := newRestoreFixture(t)
 	ctx, controller := t.Context(), f.startController(time.Hour)
 	require.NoError(t, f.syncLog(controller))
@@ -37,14 +37,14 @@ func TestBackupWithoutStorageIDGetsANewGenerationForEachRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, controller.leadership.DeleteRecord(ctx, storageID))
 	name := f.createBackup()
-	_, err = controller.leadership.SwapRecord(ctx, metastore.Record{Name: storageID.Name, Value: storageID.Value})
+	_, err = controller.leadership.SwapRecord(ctx, metastore.StateRecord{Name: storageID.Name, Value: storageID.Value})
 	require.NoError(t, err)
 	require.NoError(t, f.syncLog(controller))
 	controller.stop()
 
-	for generation := range int64(2) {
+	for restoreGeneration := range int64(2) {
 		f.restoreFile(f.downloadBackup(name))
 		f.requireLosslessFinish()
-		require.Equal(t, generation+1, clusterview.GetRestoreGeneration(f.loadView().Revision))
+		require.Equal(t, restoreGeneration+1, clusterview.GetRestoreGeneration(f.loadView().Revision))
 	}
 }

@@ -29,7 +29,7 @@ func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
 	require.NoError(t, err)
 	name, previous := names[0], f.loadView()
 	var path string
-	finishNextGeneration := func() {
+	finishNextRestoreGeneration := func() {
 		f.restoreFile(path)
 		f.requireLosslessFinish()
 		view := f.loadView()
@@ -39,15 +39,15 @@ func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
 	}
 	for range 2 { // The metastore is lost again before its first backup.
 		path = f.downloadBackup(name)
-		finishNextGeneration()
+		finishNextRestoreGeneration()
 	}
 
 	f.restoreFile(path)
 	_, err = f.finishRestore(true)
-	require.ErrorIs(t, err, backup.ErrGenerationInUse)
+	require.ErrorIs(t, err, backup.ErrRestoreGenerationInUse)
 	_, err = ReplayLog(t.Context(), path, clusterview.LogLocation{}, backup.Replayer{Store: f.store})
 	require.NoError(t, err)
-	finishNextGeneration()
+	finishNextRestoreGeneration()
 
 	path = f.downloadBackup(name)
 	backupPath := f.downloadWithoutLog(name) // The controller may delete the backup once it has taken a new one.
@@ -304,7 +304,7 @@ func TestRestoreFileDoesNotGrowWithTheChangeLog(t *testing.T) {
 	f := newRestoreFixture(t)
 	controller := f.startController(time.Hour)
 	require.NoError(t, f.syncLog(controller))
-	name, record := f.createBackup(), metastore.Record{Name: "large"}
+	name, record := f.createBackup(), metastore.StateRecord{Name: "large"}
 	for index := range byte(50) {
 		var err error
 		record.Value = bytes.Repeat([]byte{index}, recordSize)

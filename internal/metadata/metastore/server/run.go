@@ -69,7 +69,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	m.registerMetrics(n.Metrics)
 	n.SetReadinessCheck(func() error {
 		if running := m.running.Load(); running == nil || !running.isServing.Load() {
-			return errors.New("the member has not passed the rejoin gate and caught up")
+			return errors.New("the member has not passed the rejoin check and caught up")
 		}
 		return nil
 	})
@@ -103,7 +103,7 @@ func (m *member) registerMetrics(registry prometheus.Registerer) {
 			return 0
 		}))
 	}
-	register("serving", "1 if this member has passed the rejoin gate, caught up and verified its keys.", func(*runningMember) int64 { return 1 })
+	register("serving", "1 if this member has passed the rejoin check, caught up and verified its keys.", func(*runningMember) int64 { return 1 })
 	register("leader", "1 if this member is the Raft leader.", func(r *runningMember) int64 {
 		if r.etcd.Server.Leader() == r.etcd.Server.MemberID() {
 			return 1

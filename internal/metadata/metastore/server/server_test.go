@@ -56,9 +56,9 @@ func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {
 	require.NoError(t, err)
 	leadership, err := c.client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	var records []metastore.Record
+	var records []metastore.StateRecord
 	c.waitUntil("the store is full", func() bool {
-		record := metastore.Record{Name: fmt.Sprint(len(records)), Value: []byte(strings.Repeat("x", 60<<10))}
+		record := metastore.StateRecord{Name: fmt.Sprint(len(records)), Value: []byte(strings.Repeat("x", 60<<10))}
 		if _, err := leadership.SwapRecord(ctx, record); err == nil {
 			records = append(records, record)
 		}
@@ -133,7 +133,7 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	_, err = c.client.CommitPack(ctx, metastore.Commit{
 		Lease:    lease,
 		Pack:     &packmeta.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []packmeta.Segment{{Size: 1}}},
-		Advances: []metastore.Advance{{Partition: partitions[0].ID, Epoch: 1, Next: clusterview.Position{Offset: 1}}},
+		Advances: []metastore.Advance{{Partition: partitions[0].ID, OwnerEpoch: 1, Next: clusterview.Position{Offset: 1}}},
 	})
 	require.ErrorIs(t, err, metaapi.ErrLeaseExpired)
 

@@ -114,7 +114,7 @@ func (r *runningMember) addChecksums(ctx context.Context) error {
 
 // verifyDatabase adds checksums to a database that has none yet, and has another member confirm it.
 func (m *member) verifyDatabase(ctx context.Context, running *runningMember) error {
-	if m.describeWitness(running).IsCopy {
+	if m.getVerificationState(running).IsCopy {
 		if err := m.disk.markCopied(); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 
 // stateSummary is the replicated state that the hash of the keys does not cover.
 type stateSummary struct {
-	Witness                   witness
+	Verification              verificationState `cbor:"Witness"`
 	ClusterID                 uint64
 	Revision, CompactRevision int64
 	Members                   []memberDescription
@@ -39,7 +39,7 @@ func (m *member) readSummary(ctx context.Context, _ *struct{}) (*stateSummary, e
 	}
 	summary := &stateSummary{
 		ClusterID: uint64(server.Cluster().ID()), Revision: server.KV().Rev(), CompactRevision: server.KV().FirstRev(),
-		Members: describeMembers(server.Cluster().Members()), LeaseIDs: map[int64]bool{}, Witness: m.describeWitness(running),
+		Members: describeMembers(server.Cluster().Members()), LeaseIDs: map[int64]bool{}, Verification: m.getVerificationState(running),
 	}
 	for _, lease := range leases.Leases {
 		summary.LeaseIDs[lease.ID] = true
@@ -75,7 +75,7 @@ func (m *member) compareSummary(ctx context.Context, timeout time.Duration) verd
 		return verdictUnknown
 	}
 	const match, mismatch = 0, 1 // They stand for hashes.
-	answers := newComparison(m.running.Load(), before.Witness, match)
+	answers := newComparison(m.running.Load(), before.Verification, match)
 	for other := range callOthers(ctx, m, summaryProcedure, &struct{}{}) {
 		after, err := m.readSummary(ctx, nil)
 		if err != nil {
@@ -89,7 +89,7 @@ func (m *member) compareSummary(ctx context.Context, timeout time.Duration) verd
 			m.logger.Warn("the state of another member differs from this member's", "error", err)
 			answer = mismatch
 		}
-		if result := answers.addAnswer(other.Witness, answer); result != verdictUnknown {
+		if result := answers.addAnswer(other.Verification, answer); result != verdictUnknown {
 			return result
 		}
 	}

@@ -74,7 +74,7 @@ func (s *FileSystem) LosePower(random *rand.Rand) {
 	}
 }
 
-// GetContent returns the bytes of a file. Changing them simulates damage to the disk.
+// GetContent returns the bytes of a file. Changing them simulates corruption of the disk.
 func (s *FileSystem) GetContent(name string) []byte { return s.files[name].data }
 
 // ListFiles implements wal.FileSystem.

@@ -19,7 +19,7 @@ func buildPackPut(pack *packmeta.Pack) (clientv3.Op, error) {
 // BuildSwapOps returns the operations of swap.
 func BuildSwapOps(swap *packmeta.Swap) ([]clientv3.Op, error) {
 	swapValue := ""
-	if swap.ReturnsHeldRows {
+	if swap.RestoresSoftDeletedRows {
 		swapValue = ReturnSwapValue
 	}
 	ops := []clientv3.Op{clientv3.OpPut(EntryHeadKey, ""), clientv3.OpPut(EntrySwapKey, swapValue)}
@@ -33,7 +33,7 @@ func BuildSwapOps(swap *packmeta.Swap) ([]clientv3.Op, error) {
 		}
 	}
 	for object, removed := range swap.Trim {
-		ops = append(ops, clientv3.OpPut(EntryPrefix+object+RemovedKeySuffix, string(packmeta.EncodeRemovedItems(removed, swap.Held[object]))))
+		ops = append(ops, clientv3.OpPut(EntryPrefix+object+RemovedKeySuffix, string(packmeta.EncodeRemovedItems(removed, swap.SoftDeleted[object]))))
 	}
 	for _, replaced := range swap.Delete {
 		// Object names have one length, so the prefix covers only the pack's key and its removed items.

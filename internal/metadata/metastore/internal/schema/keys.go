@@ -27,17 +27,17 @@ const (
 	RestoreKey       = ConfigPrefix + "restore"
 	LossesKey        = ConfigPrefix + "losses"
 
-	EpochPrefix       = RootPrefix + "epochs/"
-	PositionPrefix    = RootPrefix + "positions/"
-	GenerationPrefix  = RootPrefix + "generations/"
-	UploadLeasePrefix = RootPrefix + "uploads/"
-	UploadFencePrefix = RootPrefix + "upload-fences/"
-	DashboardPrefix   = RootPrefix + "dashboards/"
-	AuditPrefix       = RootPrefix + "audit/"
-	RecordPrefix      = RootPrefix + "records/"
-	BackupPrefix      = RootPrefix + "backups/"
-	ChangeLogKey      = RootPrefix + "change-log"
-	RestoreEndsKey    = RootPrefix + "restore-ends"
+	OwnerEpochPrefix    = RootPrefix + "epochs/"
+	PositionPrefix      = RootPrefix + "positions/"
+	LogGenerationPrefix = RootPrefix + "generations/"
+	UploadLeasePrefix   = RootPrefix + "uploads/"
+	UploadFencePrefix   = RootPrefix + "upload-fences/"
+	DashboardPrefix     = RootPrefix + "dashboards/"
+	AuditPrefix         = RootPrefix + "audit/"
+	RecordPrefix        = RootPrefix + "records/"
+	BackupPrefix        = RootPrefix + "backups/"
+	ChangeLogKey        = RootPrefix + "change-log"
+	RestoreEndsKey      = RootPrefix + "restore-ends"
 	// DeletionMarkerKey is written by every deletion. See etcdclient.Client.UpdateKeys.
 	DeletionMarkerKey = RootPrefix + "deletions"
 	// CriticalChangeKey is written by each deletion of a tenant and raise of a retention. A restore that undoes one can lose events.
@@ -59,7 +59,7 @@ const (
 	EntryHeadKey = EntryPrefix + "head"
 	// EntrySwapKey is compared and written by every swap.
 	EntrySwapKey = EntryPrefix + "swap"
-	// ReturnSwapValue is the value of EntrySwapKey after a swap with [packmeta.Swap.ReturnsHeldRows]. It is empty after any other.
+	// ReturnSwapValue is the value of EntrySwapKey after a swap with [packmeta.Swap.RestoresSoftDeletedRows]. It is empty after any other.
 	ReturnSwapValue = "returns-held"
 	// RemovedKeySuffix follows a pack's key to form the key of its removed items. They are a key of their own so that
 	// a swap writes a few bytes per input, not the input's whole segment list.

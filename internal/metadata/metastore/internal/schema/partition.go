@@ -30,7 +30,7 @@ func DecodePartition(stored *mvccpb.KeyValue) (clusterview.Partition, error) {
 func BuildPartitionPuts(partition clusterview.Partition) []clientv3.Op {
 	return []clientv3.Op{
 		clientv3.OpPut(FormatPartitionKey(PartitionPrefix, partition.ID), EncodePartition(partition)),
-		clientv3.OpPut(FormatPartitionKey(EpochPrefix, partition.ID), EncodeValue(partition.Epoch)),
+		clientv3.OpPut(FormatPartitionKey(OwnerEpochPrefix, partition.ID), EncodeValue(partition.OwnerEpoch)),
 	}
 }
 

@@ -4,14 +4,14 @@ import "github.com/zorvane/zorvane/internal/queue"
 
 const (
 	joinRetryTicks = 2
-	// joinerTimeoutTicks is how long a member counts as gated after its last request.
+	// joinerTimeoutTicks is how long a member counts as rejoining after its last request.
 	joinerTimeoutTicks = 10
 	// grantTimeoutTicks is how long two voters get to produce a grant before logs are compared.
 	grantTimeoutTicks = 30
 	copyRetryTicks    = 10
 )
 
-// gate keeps a replica out of Raft after a start, because its disk may be empty or rolled back and
+// rejoinCheck keeps a replica out of Raft after a start, because its disk may be empty or rolled back and
 // so may have forgotten votes and acknowledgements. There are two ways through.
 //
 // Grant. The leader, on seeing the new [Incarnation], wins a new term and commits an entry while it
@@ -25,11 +25,11 @@ const (
 //
 // Both assume that at most one member at a time has lost synced data. Beyond that, offsets can be reused, so
 // a comparison starts a new generation.
-type gate struct {
+type rejoinCheck struct {
 	elapsedTicks int
 	reports      [queue.ReplicaCount]logReport
 	isHalted     bool
-	// isFenced is set while the roster has another process for this member.
+	// isFenced is set while the incarnation list has another process for this member.
 	isFenced bool
 	// See [Node.ListPossibleLosses].
 	hasPossibleLoss, isLossRecorded bool
@@ -49,18 +49,20 @@ type logReport struct {
 	isVoter, hasJoined bool
 }
 
-func (g *gate) discardReports() { g.source, g.reports = noMember, [queue.ReplicaCount]logReport{} }
+func (g *rejoinCheck) discardReports() {
+	g.source, g.reports = noMember, [queue.ReplicaCount]logReport{}
+}
 
-func (g *group) tickGate() {
-	if g.gate.isFenced {
+func (g *group) tickRejoinCheck() {
+	if g.rejoinCheck.isFenced {
 		g.tickFence()
 		return
 	}
-	if g.gate.elapsedTicks++; g.gate.elapsedTicks%joinRetryTicks == 0 {
+	if g.rejoinCheck.elapsedTicks++; g.rejoinCheck.elapsedTicks%joinRetryTicks == 0 {
 		g.sendJoinRequests()
 	}
-	if g.gate.source != noMember {
-		if g.gate.copyRetryTicks--; g.gate.copyRetryTicks <= 0 {
+	if g.rejoinCheck.source != noMember {
+		if g.rejoinCheck.copyRetryTicks--; g.rejoinCheck.copyRetryTicks <= 0 {
 			g.continueCopy()
 		}
 	}
@@ -72,9 +74,9 @@ func (g *group) sendJoinRequests() {
 	}
 }
 
-func (g *group) handleGateReply(member int, message *Message) {
-	// The roster proves that the reply was produced after its sender had fenced this member's earlier incarnations.
-	if g.gate == nil || message.Roster != g.roster {
+func (g *group) handleRejoinReply(member int, message *Message) {
+	// The incarnation list proves that the reply was produced after its sender had fenced this member's earlier incarnations.
+	if g.rejoinCheck == nil || message.Incarnations != g.incarnations {
 		return
 	}
 	switch {
@@ -85,26 +87,26 @@ func (g *group) handleGateReply(member int, message *Message) {
 		}
 		g.catchUpIndex = message.Commit
 		g.startRaft()
-	case message.Kind == KindLogReport && g.gate.source == noMember:
-		g.gate.reports[member] = logReport{
+	case message.Kind == KindLogReport && g.rejoinCheck.source == noMember:
+		g.rejoinCheck.reports[member] = logReport{
 			isPresent: true, term: message.Term, last: message.Target, isVoter: message.IsVoter, hasJoined: message.HasJoined,
 		}
 		g.compareLogs()
-	case message.Kind == KindCopyReply && member == g.gate.source && message.Target == g.gate.target && message.Previous.Index == g.gate.cursor:
+	case message.Kind == KindCopyReply && member == g.rejoinCheck.source && message.Target == g.rejoinCheck.target && message.Previous.Index == g.rejoinCheck.cursor:
 		g.handleCopyReply(message)
 	}
 }
 
 func (g *group) compareLogs() {
-	gate := g.gate
+	check := g.rejoinCheck
 	isRepairable := g.dropUnrepairableEntries()
-	gate.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
+	check.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
 	newest, highestTerm, voterCount, joinedCount := g.self, g.term, 0, 0
-	for member, report := range gate.reports {
+	for member, report := range check.reports {
 		if !report.isPresent {
 			return
 		}
-		if report.last.isNewerThan(gate.reports[newest].last) {
+		if report.last.isNewerThan(check.reports[newest].last) {
 			newest = member
 		}
 		highestTerm = max(highestTerm, report.term)
@@ -115,12 +117,12 @@ func (g *group) compareLogs() {
 			joinedCount++
 		}
 	}
-	if voterCount == 2 && gate.elapsedTicks < grantTimeoutTicks {
+	if voterCount == 2 && check.elapsedTicks < grantTimeoutTicks {
 		return
 	}
 	if !isRepairable {
-		if !gate.hasPossibleLoss {
-			g.haltGate("a committed entry is corrupt and on no other member, so another member's disk was rolled back")
+		if !check.hasPossibleLoss {
+			g.haltRejoinCheck("a committed entry is corrupt and on no other member, so another member's disk was rolled back")
 		}
 		return
 	}
@@ -132,7 +134,7 @@ func (g *group) compareLogs() {
 		g.term, g.vote = highestTerm, 0
 		g.writeState()
 	}
-	gate.isHalted, gate.source, gate.target, gate.cursor = false, newest, gate.reports[newest].last, g.log.getLastIndex()
+	check.isHalted, check.source, check.target, check.cursor = false, newest, check.reports[newest].last, g.log.getLastIndex()
 	g.continueCopy()
 }
 
@@ -140,31 +142,31 @@ func (g *group) compareLogs() {
 func (g *group) acceptLostDisks() bool {
 	if !g.node.config.AcceptDataLoss {
 		if g.isInitialized {
-			g.haltGate("two of three members lost their disks, so acknowledged records may be missing")
+			g.haltRejoinCheck("two of three members lost their disks, so acknowledged records may be missing")
 		}
 		return false
 	}
 	// A partition that the topology lacks may be new, which the next topology would show.
-	g.gate.hasPossibleLoss = g.isInitialized || g.gate.elapsedTicks >= grantTimeoutTicks
-	return g.gate.isLossRecorded
+	g.rejoinCheck.hasPossibleLoss = g.isInitialized || g.rejoinCheck.elapsedTicks >= grantTimeoutTicks
+	return g.rejoinCheck.isLossRecorded
 }
 
-func (g *group) haltGate(reason string) {
-	if !g.gate.isHalted {
-		g.gate.isHalted = true
+func (g *group) haltRejoinCheck(reason string) {
+	if !g.rejoinCheck.isHalted {
+		g.rejoinCheck.isHalted = true
 		g.getLogger().Error("partition halted: " + reason + "; restore a disk, or restart the members with --accept-data-loss")
 	}
 }
 
-// continueCopy requests more entries, or passes the gate if the log covers the target.
+// continueCopy requests more entries, or passes the rejoin check if the log covers the target.
 func (g *group) continueCopy() {
-	gate := g.gate
-	if gate.target.Index > g.log.base.index && !g.log.containsID(gate.target) {
-		gate.copyRetryTicks = copyRetryTicks
-		g.sendMessage(gate.source, &Message{Kind: KindCopyRequest, Previous: g.log.getID(gate.cursor), Target: gate.target})
+	check := g.rejoinCheck
+	if check.target.Index > g.log.base.index && !g.log.containsID(check.target) {
+		check.copyRetryTicks = copyRetryTicks
+		g.sendMessage(check.source, &Message{Kind: KindCopyRequest, Previous: g.log.getID(check.cursor), Target: check.target})
 		return
 	}
-	g.startGeneration()
+	g.startLogGeneration()
 	g.markJoined()
 	g.startRaft()
 }
@@ -192,11 +194,11 @@ func (g *group) handleCopyRequest(member int, request *Message) {
 }
 
 func (g *group) handleCopyReply(reply *Message) {
-	gate := g.gate
+	check := g.rejoinCheck
 	switch {
 	case reply.Reject:
 		// The source's log changed, so the comparison is obsolete.
-		gate.discardReports()
+		check.discardReports()
 		return
 	case !g.log.containsID(reply.Previous) || hasPayload(reply.Entries) && g.node.wal.GetUsage().IsAtLastSpare:
 		// The copy may exceed the budget, since the partition may have no majority, and so no trims, until it ends.
@@ -210,22 +212,22 @@ func (g *group) handleCopyReply(reply *Message) {
 			g.term = max(g.term, base.term)
 			g.replaceLog(base)
 		}
-		if gate.cursor = base.index; base.index >= gate.target.Index {
-			gate.target = base.getID() // the base covers every entry up to the target that ever commits
+		if check.cursor = base.index; base.index >= check.target.Index {
+			check.target = base.getID() // the base covers every entry up to the target that ever commits
 		}
 	case len(reply.Entries) > 0:
 		for _, entry := range reply.Entries {
-			if gate.cursor++; !g.log.containsID(EntryID{Term: entry.Term, Index: gate.cursor}) {
-				g.appendEntry(gate.cursor, entry)
+			if check.cursor++; !g.log.containsID(EntryID{Term: entry.Term, Index: check.cursor}) {
+				g.appendEntry(check.cursor, entry)
 			}
 		}
-	case gate.cursor == g.log.base.index:
-		g.getLogger().Error("committed entry differs between members", "index", gate.cursor, "member", g.members[gate.source])
+	case check.cursor == g.log.base.index:
+		g.getLogger().Error("committed entry differs between members", "index", check.cursor, "member", g.members[check.source])
 		return
 	default:
 		// The logs conflict at the cursor. Retry from before the conflicting term.
-		for gate.cursor > g.log.base.index && (gate.cursor > reply.RejectHint || g.log.getID(gate.cursor).Term == reply.Previous.Term) {
-			gate.cursor--
+		for check.cursor > g.log.base.index && (check.cursor > reply.RejectHint || g.log.getID(check.cursor).Term == reply.Previous.Term) {
+			check.cursor--
 		}
 	}
 	g.continueCopy()
@@ -238,7 +240,7 @@ func (g *group) finishCatchUp() {
 	}
 }
 
-// joiner is a replica's state for the passage through the gate of the incarnation that its roster has for another member.
+// joiner is a replica's state for the passage through the rejoin check of the newest known incarnation of another member.
 type joiner struct {
 	isJoining   bool
 	silentTicks int
@@ -250,7 +252,7 @@ type joiner struct {
 	hasPassed bool
 }
 
-func (j *joiner) isGated() bool { return j.isJoining && j.grant.Index == 0 }
+func (j *joiner) isRejoining() bool { return j.isJoining && j.grant.Index == 0 }
 
 func (j *joiner) tick() {
 	if j.silentTicks++; j.isJoining && j.silentTicks >= joinerTimeoutTicks {
@@ -258,7 +260,7 @@ func (j *joiner) tick() {
 	}
 }
 
-// finishJoin follows a Raft message from the member, which only an incarnation that has passed the gate sends.
+// finishJoin follows a Raft message from the member, which only an incarnation that has passed the rejoin check sends.
 func (g *group) finishJoin(member int) {
 	if j := &g.joiners[member]; !j.hasPassed {
 		*j = joiner{hasPassed: true}
@@ -275,7 +277,7 @@ func (g *group) handleJoinRequest(member int) {
 	if j.hasPassed {
 		return
 	}
-	if !j.isJoining && g.gate != nil {
+	if !j.isJoining && g.rejoinCheck != nil {
 		g.sendJoinRequests() // The member's node just started, so skip the retry delay.
 	}
 	j.isJoining, j.silentTicks = true, 0
@@ -297,7 +299,7 @@ func (g *group) markCampaignStart() {
 // grantJoins runs when the leader has applied an entry of its own term.
 func (g *group) grantJoins() {
 	for member := range g.joiners {
-		if j := &g.joiners[member]; j.isGated() && j.campaignTerm == g.term {
+		if j := &g.joiners[member]; j.isRejoining() && j.campaignTerm == g.term {
 			j.grant = EntryID{Term: g.term, Index: g.appliedIndex}
 			g.sendGrant(member)
 		}

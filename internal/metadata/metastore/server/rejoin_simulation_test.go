@@ -73,7 +73,7 @@ func (m *modelMember) getMembership() *modelMembership {
 	return m.disk.log[max(m.disk.commitCount, m.appliedCount)-1].membership
 }
 
-type gateModel struct {
+type rejoinModel struct {
 	random    *rand.Rand
 	members   []*modelMember
 	names     []string
@@ -88,8 +88,8 @@ type gateModel struct {
 	violation                         error
 }
 
-func newGateModel(seed uint64, memberCount int) *gateModel {
-	g := &gateModel{random: rand.New(rand.NewPCG(seed, 0)), decide: decideGateAction, needsNewTerm: true, smallestVoterCount: memberCount}
+func newRejoinModel(seed uint64, memberCount int) *rejoinModel {
+	g := &rejoinModel{random: rand.New(rand.NewPCG(seed, 0)), decide: decideRejoinAction, needsNewTerm: true, smallestVoterCount: memberCount}
 	initial := &modelMembership{voters: map[string]uint64{}, learners: map[string]uint64{}}
 	g.committed = []modelEntry{{term: initialTerm, membership: initial}, {term: initialTerm + 1, membership: initial}}
 	for index := range memberCount {
@@ -101,11 +101,11 @@ func newGateModel(seed uint64, memberCount int) *gateModel {
 	return g
 }
 
-func (g *gateModel) getCommittedMembership() *modelMembership {
+func (g *rejoinModel) getCommittedMembership() *modelMembership {
 	return g.committed[len(g.committed)-1].membership
 }
 
-func (g *gateModel) getReport(m *modelMember) report {
+func (g *rejoinModel) getReport(m *modelMember) report {
 	r := report{Name: m.name, IsRunning: m.state == modelRunning || m.isAnnounced, IsLeader: m.match != nil, LastIndex: uint64(len(m.disk.log))}
 	if r.LastIndex > 0 {
 		r.LastTerm, r.MemberID, r.Voters = m.disk.log[r.LastIndex-1].term, m.disk.memberID, m.getMembership().voters
@@ -115,7 +115,7 @@ func (g *gateModel) getReport(m *modelMember) report {
 }
 
 // pickRunning returns the running members other than m that a message from m reaches.
-func (g *gateModel) pickRunning(m *modelMember) (reached []*modelMember) {
+func (g *rejoinModel) pickRunning(m *modelMember) (reached []*modelMember) {
 	for _, other := range g.members {
 		if other != m && other.state == modelRunning && other.isCutOff == m.isCutOff && m.getMembership().getID(other.name) == other.disk.memberID && g.random.IntN(5) > 0 {
 			reached = append(reached, other)
@@ -129,7 +129,7 @@ func isMajority(members []*modelMember, membership *modelMembership) bool {
 	return len(voters) > len(membership.voters)/2
 }
 
-func (g *gateModel) campaign(m *modelMember) bool {
+func (g *rejoinModel) campaign(m *modelMember) bool {
 	term, own := m.disk.term+1, g.getReport(m)
 	voters := []*modelMember{m}
 	for _, other := range g.pickRunning(m) {
@@ -155,12 +155,12 @@ func (g *gateModel) campaign(m *modelMember) bool {
 }
 
 // write appends an entry on a leader, replicates it, and reports whether it was committed.
-func (g *gateModel) write(leader *modelMember) bool {
+func (g *rejoinModel) write(leader *modelMember) bool {
 	return leader.match != nil && g.appendEntry(leader, leader.disk.log[len(leader.disk.log)-1].membership)
 }
 
 // changeMembership commits the leader's earlier entries, and then the removal of name together with change.
-func (g *gateModel) changeMembership(leader *modelMember, name string, change func(previous, next *modelMembership) (isValid bool)) bool {
+func (g *rejoinModel) changeMembership(leader *modelMember, name string, change func(previous, next *modelMembership) (isValid bool)) bool {
 	if !g.write(leader) || leader.getMembership().voters[leader.name] != leader.disk.memberID {
 		return false
 	}
@@ -168,7 +168,7 @@ func (g *gateModel) changeMembership(leader *modelMember, name string, change fu
 	return change(leader.getMembership(), next) && g.appendEntry(leader, next)
 }
 
-func (g *gateModel) appendEntry(leader *modelMember, membership *modelMembership) bool {
+func (g *rejoinModel) appendEntry(leader *modelMember, membership *modelMembership) bool {
 	g.nextID++
 	g.smallestVoterCount = min(g.smallestVoterCount, len(membership.voters))
 	leader.disk.log = append(leader.disk.log, modelEntry{term: leader.disk.term, id: g.nextID, membership: membership})
@@ -181,7 +181,7 @@ func (g *gateModel) appendEntry(leader *modelMember, membership *modelMembership
 		}
 		if match := leader.match[follower.disk.memberID]; match > len(follower.disk.log) || !slices.Equal(follower.disk.log[:match], leader.disk.log[:match]) {
 			if len(follower.disk.log) == 0 && follower.disk.term < leader.disk.term && g.needsNewTerm {
-				g.crash(follower) // An empty disk has no term. A deposed leader makes etcd panic, and it passes the gate again.
+				g.crash(follower) // An empty disk has no term. A deposed leader makes etcd panic, and it passes the rejoin check again.
 				continue
 			}
 			g.violation = fmt.Errorf("%s lacks entries that %s counts on", follower.name, leader.name)
@@ -204,11 +204,11 @@ func (g *gateModel) appendEntry(leader *modelMember, membership *modelMembership
 	return true
 }
 
-func (g *gateModel) crash(m *modelMember) {
+func (g *rejoinModel) crash(m *modelMember) {
 	*m = modelMember{name: m.name, disk: m.disk, oldDisks: append(m.oldDisks, m.disk), hasLoss: m.hasLoss, isCutOff: m.isCutOff}
 }
 
-func (g *gateModel) countLosses(exceptName string) (count int) {
+func (g *rejoinModel) countLosses(exceptName string) (count int) {
 	for _, m := range g.members {
 		if m.hasLoss && m.name != exceptName {
 			count++
@@ -218,7 +218,7 @@ func (g *gateModel) countLosses(exceptName string) (count int) {
 }
 
 // loseData empties or rolls back a stopped member's disk, within the invariant's bound.
-func (g *gateModel) loseData(m *modelMember) {
+func (g *rejoinModel) loseData(m *modelMember) {
 	if 2*(g.countLosses(m.name)+1) < g.smallestVoterCount {
 		m.hasLoss, m.disk = true, modelDisk{}
 		if g.random.IntN(3) > 0 {
@@ -228,7 +228,7 @@ func (g *gateModel) loseData(m *modelMember) {
 }
 
 // evictVoter removes any other voter, running or not, because safety must not depend on the failure detector.
-func (g *gateModel) evictVoter(leader *modelMember) {
+func (g *rejoinModel) evictVoter(leader *modelMember) {
 	name := g.names[g.random.IntN(len(g.names))]
 	if name != leader.name && g.changeMembership(leader, name, func(previous, _ *modelMembership) bool {
 		return previous.voters[name] != 0 && len(previous.voters) > metastore.MinVoterCount && 2*g.countLosses(name) < len(previous.voters)-1
@@ -237,7 +237,7 @@ func (g *gateModel) evictVoter(leader *modelMember) {
 	}
 }
 
-func (g *gateModel) promoteLearner(leader *modelMember) {
+func (g *rejoinModel) promoteLearner(leader *modelMember) {
 	learner := g.members[g.random.IntN(len(g.members))]
 	g.changeMembership(leader, learner.name, func(previous, next *modelMembership) bool {
 		next.voters[learner.name] = previous.learners[learner.name]
@@ -246,14 +246,14 @@ func (g *gateModel) promoteLearner(leader *modelMember) {
 }
 
 // isRemovalReported reports whether a random member, possibly m, replies to m that its ID was removed.
-func (g *gateModel) isRemovalReported(m *modelMember) bool {
+func (g *rejoinModel) isRemovalReported(m *modelMember) bool {
 	other := g.members[g.random.IntN(len(g.members))]
 	return other.state == modelRunning && other.isCutOff == m.isCutOff && other.getMembership().getID(m.name) != m.disk.memberID &&
 		slices.ContainsFunc(other.disk.log[:other.disk.commitCount], func(e modelEntry) bool { return e.membership.getID(m.name) == m.disk.memberID })
 }
 
-// stepGate performs one step of a member's round at the gate.
-func (g *gateModel) stepGate(m *modelMember) {
+// stepRejoinCheck performs one step of a member's round in the rejoin check.
+func (g *rejoinModel) stepRejoinCheck(m *modelMember) {
 	switch {
 	case len(m.unasked) > 0:
 		if other := m.unasked[0]; other != m && other.state != modelDown && other.isCutOff == m.isCutOff && g.random.IntN(20) > 0 {
@@ -284,7 +284,7 @@ func (g *gateModel) stepGate(m *modelMember) {
 	}
 }
 
-func (g *gateModel) runBarrier(m *modelMember) bool {
+func (g *rejoinModel) runBarrier(m *modelMember) bool {
 	leader := g.members[slices.Index(g.names, m.decision.leader)]
 	if !g.write(leader) {
 		return false
@@ -312,7 +312,7 @@ func (g *gateModel) runBarrier(m *modelMember) bool {
 	return true
 }
 
-func (g *gateModel) step(hasFaults bool) {
+func (g *rejoinModel) step(hasFaults bool) {
 	m := g.members[g.random.IntN(len(g.members))]
 	if g.random.IntN(40) == 0 {
 		m.isCutOff = hasFaults && g.random.IntN(5) == 0
@@ -327,7 +327,7 @@ func (g *gateModel) step(hasFaults bool) {
 			g.loseData(m)
 		}
 	case m.state == modelWaiting:
-		g.stepGate(m)
+		g.stepRejoinCheck(m)
 	case g.isRemovalReported(m):
 		g.crash(m)
 	case m.match != nil && choice%8 == 0:
@@ -344,7 +344,7 @@ func (g *gateModel) step(hasFaults bool) {
 const faultStepCount = 4000
 
 // run injects faults and then stops. It returns a safety violation, or a failure of all members to vote again.
-func (g *gateModel) run() error {
+func (g *rejoinModel) run() error {
 	for step := 0; step < 30_000 && g.violation == nil; step++ {
 		hasFaults := step < faultStepCount
 		g.step(hasFaults)
@@ -365,16 +365,16 @@ func (g *gateModel) run() error {
 	return g.violation
 }
 
-var seedCount = flag.Uint64("gate-seeds", 300, "number of seeds for each cluster size in the gate simulation")
+var seedCount = flag.Uint64("rejoin-seeds", 300, "number of seeds for each cluster size in the rejoin simulation")
 
-func TestGateSimulation(t *testing.T) {
+func TestRejoinSimulation(t *testing.T) {
 	t.Parallel()
 	for _, memberCount := range []int{3, 4, 5} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
 			t.Parallel()
 			evictionCount := 0
 			for seed := range *seedCount {
-				g := newGateModel(seed, memberCount)
+				g := newRejoinModel(seed, memberCount)
 				require.NoError(t, g.run(), "seed %d", seed)
 				evictionCount += g.evictionCount
 			}
@@ -384,30 +384,30 @@ func TestGateSimulation(t *testing.T) {
 	}
 }
 
-func TestGateSimulationWithTwoOfFiveDisksLost(t *testing.T) {
+func TestRejoinSimulationWithTwoOfFiveDisksLost(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
-		g := newGateModel(seed, 5)
+		g := newRejoinModel(seed, 5)
 		g.hasFixedMembership = true
 		require.NoError(t, g.run(), "seed %d", seed)
 	}
 }
 
 // In this seed two members that lack a promotion, one of them rolled back, are a majority of the earlier membership.
-func TestGateSimulationWithRolledBackPromotion(t *testing.T) {
-	require.NoError(t, newGateModel(21581, 4).run())
+func TestRejoinSimulationWithRolledBackPromotion(t *testing.T) {
+	require.NoError(t, newRejoinModel(21581, 4).run())
 }
 
-func TestGateSimulationDetectsWeakerGates(t *testing.T) {
+func TestRejoinSimulationDetectsWeakerChecks(t *testing.T) {
 	t.Parallel()
-	weakenings := map[string]func(*gateModel){
-		"no gate": func(g *gateModel) {
+	weakenings := map[string]func(*rejoinModel){
+		"no rejoin check": func(g *rejoinModel) {
 			g.decide = func(report, []report, []string) decision { return decision{action: actionStart} }
 		},
-		"barrier in the same term": func(g *gateModel) { g.needsNewTerm = false },
-		"all start once all have answered": func(g *gateModel) {
+		"barrier in the same term": func(g *rejoinModel) { g.needsNewTerm = false },
+		"all start once all have answered": func(g *rejoinModel) {
 			g.decide = func(self report, others []report, names []string) decision {
-				if next := decideGateAction(self, others, names); next.action != actionWait || len(others) < len(names)-1 {
+				if next := decideRejoinAction(self, others, names); next.action != actionWait || len(others) < len(names)-1 {
 					return next
 				}
 				return decision{action: actionStart}
@@ -417,7 +417,7 @@ func TestGateSimulationDetectsWeakerGates(t *testing.T) {
 	for name, weaken := range weakenings {
 		failureCount := 0
 		for seed := range uint64(300) {
-			g := newGateModel(seed, 3)
+			g := newRejoinModel(seed, 3)
 			weaken(g)
 			for step := 0; step < faultStepCount && g.violation == nil; step++ {
 				g.step(true)

@@ -55,9 +55,9 @@ func editRecord(text string, edit func(key, value []byte)) func(*bbolt.Bucket) e
 	}
 }
 
-func TestDamageOutsideTheKeysIsDiscarded(t *testing.T) {
+func TestCorruptionOutsideTheKeysIsDiscarded(t *testing.T) {
 	const leaseRecord = "\x08\x02\x10\x90\x1c" // ID 2, TTL 3600.
-	for name, damage := range map[string]struct {
+	for name, corruption := range map[string]struct {
 		bucket backend.Bucket
 		edit   func(*bbolt.Bucket) error
 	}{
@@ -72,8 +72,8 @@ func TestDamageOutsideTheKeysIsDiscarded(t *testing.T) {
 			return bucket.Put(schema.ScheduledCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: 1 << 24}, mvcc.NewRevBytes()))
 		}},
 	} {
-		for gatePath, restarted := range map[string][]int{"barrier": {0}, "comparison": {1, 2, 0}} {
-			t.Run(name+"/"+gatePath, func(t *testing.T) {
+		for rejoinPath, restarted := range map[string][]int{"barrier": {0}, "comparison": {1, 2, 0}} {
+			t.Run(name+"/"+rejoinPath, func(t *testing.T) {
 				c := startTestCluster(t)
 				server := c.members[0].member.running.Load().etcd.Server
 				c.waitUntil("member-0 has the lease", func() bool {
@@ -85,7 +85,7 @@ func TestDamageOutsideTheKeysIsDiscarded(t *testing.T) {
 				for _, index := range restarted {
 					c.stop(index)
 				}
-				editBucket(t, datadir.ToBackendFileName(c.getDirectory(0)), damage.bucket, damage.edit)
+				editBucket(t, datadir.ToBackendFileName(c.getDirectory(0)), corruption.bucket, corruption.edit)
 				require.NoError(t, os.RemoveAll(c.getDirectory(0)+".discarded"))
 				c.start(restarted...)
 				c.requireAllWrites()
@@ -95,7 +95,7 @@ func TestDamageOutsideTheKeysIsDiscarded(t *testing.T) {
 	}
 }
 
-func TestCorruptBranchKeyIsDamage(t *testing.T) {
+func TestCorruptBranchKeyIsCorruption(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "db")
 	editBucket(t, path, schema.Key, func(bucket *bbolt.Bucket) error {
 		for revision := range int64(500) {
@@ -164,7 +164,7 @@ func TestOthersStartWithoutAMemberThatKeepsCrashing(t *testing.T) {
 	c.start(1, 2)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	plan, err := m.passGate(ctx)
+	plan, err := m.passRejoinCheck(ctx)
 	require.NoError(t, err)
 	require.True(t, plan.hasEmptyLog)
 	c.requireAllWrites()
@@ -185,7 +185,7 @@ func TestMemberIgnoresHeartbeatOfDeposedLeaderAfterComparison(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	plan, err := m.passGate(ctx)
+	plan, err := m.passRejoinCheck(ctx)
 	require.NoError(t, err)
 	c.stop(0, 2)
 	running, err := m.startEtcd(plan)

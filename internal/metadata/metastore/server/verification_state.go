@@ -11,18 +11,18 @@ import (
 // copyMarkerName is a file in etcd's directory. It exists from the receipt of a snapshot until its verification.
 const copyMarkerName = "unverified-copy"
 
-// witness says how much a member's answer counts in a comparison.
-type witness struct {
-	// IsVerified is true once the member serves. Until then, IsCopy is true if its database came in a snapshot, which copies damage too.
+// verificationState says how much a member's answer counts in a comparison.
+type verificationState struct {
+	// IsVerified is true once the member serves. Until then, IsCopy is true if its database came in a snapshot, which copies corruption too.
 	IsVerified, IsCopy bool
 }
 
-func (m *member) describeWitness(running *runningMember) witness {
+func (m *member) getVerificationState(running *runningMember) verificationState {
 	if running.isServing.Load() {
-		return witness{IsVerified: true}
+		return verificationState{IsVerified: true}
 	}
 	_, err := os.Stat(filepath.Join(m.disk.directory, copyMarkerName))
-	return witness{IsCopy: err == nil || running.etcd.Server.Backend() != running.initialDatabase}
+	return verificationState{IsCopy: err == nil || running.etcd.Server.Backend() != running.initialDatabase}
 }
 
 func (d disk) markCopied() error {
@@ -41,19 +41,19 @@ func (d disk) markVerified() error {
 
 // comparison collects the other members' answers, so that a member and its unverified copy count as one.
 type comparison struct {
-	self       witness
+	self       verificationState
 	ownHash    uint32
 	voterCount int
 	// independentHashes are the arguments of judgeHash, and dependentHashes the rest.
 	independentHashes, dependentHashes []uint32
 }
 
-func newComparison(running *runningMember, self witness, ownHash uint32) *comparison {
+func newComparison(running *runningMember, self verificationState, ownHash uint32) *comparison {
 	return &comparison{self: self, ownHash: ownHash, voterCount: len(mapVoterIDs(running.etcd.Server.Cluster().Members()))}
 }
 
 // addAnswer returns the verdict of the answers so far.
-func (c *comparison) addAnswer(other witness, hash uint32) verdict {
+func (c *comparison) addAnswer(other verificationState, hash uint32) verdict {
 	if other.IsCopy || c.self.IsCopy && !other.IsVerified && hash == c.ownHash {
 		c.dependentHashes = append(c.dependentHashes, hash)
 	} else {

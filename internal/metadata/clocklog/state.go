@@ -22,18 +22,18 @@ const (
 	ownTimeRecordName = "expiry-time-2"
 )
 
-// RecordReader is the part of [metastore.RecordStore] that [ReadRecords] uses.
+// RecordReader is the part of [metastore.RecordStore] that [ReadState] uses.
 type RecordReader interface {
-	GetRecord(ctx context.Context, name string) (metastore.Record, error)
+	GetRecord(ctx context.Context, name string) (metastore.StateRecord, error)
 }
 
-// RecordWriter is the part of [metastore.Leadership] that [Records.Save] uses.
+// RecordWriter is the part of [metastore.Leadership] that [State.Save] uses.
 type RecordWriter interface {
-	SwapRecord(ctx context.Context, record metastore.Record) (metastore.Record, error)
+	SwapRecord(ctx context.Context, record metastore.StateRecord) (metastore.StateRecord, error)
 }
 
-// Records is the stored state of the clock.
-type Records struct {
+// State is the stored state of the clock.
+type State struct {
 	// ClusterTime is zero until a controller has saved one.
 	ClusterTime time.Time
 
@@ -41,11 +41,11 @@ type Records struct {
 	// untrustedAdvance is how far controllers of earlier releases have advanced ClusterTime since log was saved.
 	untrustedAdvance time.Duration
 
-	timeRecord, ownTimeRecord, logRecord, wallTimeLogRecord metastore.Record
+	timeRecord, ownTimeRecord, logRecord, wallTimeLogRecord metastore.StateRecord
 }
 
-// ReadRecords reads the logs before the time, which is saved first. So it covers their ticks.
-func ReadRecords(ctx context.Context, reader RecordReader) (r Records, err error) {
+// ReadState reads the logs before the time, which is saved first. So it covers their ticks.
+func ReadState(ctx context.Context, reader RecordReader) (r State, err error) {
 	if r.logRecord, err = reader.GetRecord(ctx, logRecordName); err != nil {
 		return r, err
 	}
@@ -72,7 +72,7 @@ func ReadRecords(ctx context.Context, reader RecordReader) (r Records, err error
 }
 
 // DecodeTime returns the value of a record such as TimeRecordName, or zero if it is empty.
-func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
+func DecodeTime(record metastore.StateRecord) (clusterTime time.Time, err error) {
 	if len(record.Value) > 0 {
 		if err := clusterTime.UnmarshalText(record.Value); err != nil {
 			return clusterTime, fmt.Errorf("decode record %s: %w", record.Name, err)
@@ -83,7 +83,7 @@ func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
 
 // BuildLog returns the log at the cluster time now. It includes the ticks that controllers of earlier releases have added, with the ages
 // that they had there: their wall times are subtracted from the time record.
-func (r Records) BuildLog(now time.Time) Log {
+func (r State) BuildLog(now time.Time) Log {
 	log, wallClockLag := r.discountUntrustedAdvance(now), time.Duration(0)
 	if len(log) > 0 {
 		wallClockLag = max(-log[len(log)-1].getOffset(), 0)
@@ -102,7 +102,7 @@ func (r Records) BuildLog(now time.Time) Log {
 
 // discountUntrustedAdvance returns a copy of r.log. An earlier release lets the time record catch up with the wall clock, so its advance
 // counts toward the age of a tick only as far as the tick's wall time confirms it.
-func (r Records) discountUntrustedAdvance(now time.Time) Log {
+func (r State) discountUntrustedAdvance(now time.Time) Log {
 	log := slices.Clone(r.log)
 	var previous time.Time
 	for index, tick := range log {
@@ -114,8 +114,8 @@ func (r Records) discountUntrustedAdvance(now time.Time) Log {
 }
 
 // Save stores the cluster time now, and then log if it has changed. It fails if a record has changed since r was read.
-func (r Records) Save(ctx context.Context, writer RecordWriter, now time.Time, log Log, clusterVersion int) error {
-	saveValue := func(record metastore.Record, value []byte) (err error) {
+func (r State) Save(ctx context.Context, writer RecordWriter, now time.Time, log Log, clusterVersion int) error {
+	saveValue := func(record metastore.StateRecord, value []byte) (err error) {
 		if !bytes.Equal(record.Value, value) {
 			record.Value = value
 			_, err = writer.SwapRecord(ctx, record)

@@ -2,8 +2,8 @@
 //
 // The commit of an acknowledged record does not prove that its events are visible. The record can lose its claim to a copy that
 // was appended later, to another partition, and that copy can lose single events to a third record. But a record wins a claim
-// only after a writer has read it. So a tenant's events up to one cut are visible once, in this order:
-//  1. its records that were in the queue at that cut are committed;
+// only after a writer has read it. So a tenant's events up to one watermark are visible once, in this order:
+//  1. its records that were in the queue at that watermark are committed;
 //  2. its records that had been read by then are committed;
 //  3. its records that had been read by then are committed, again.
 package freshness
@@ -24,10 +24,10 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-// backlogConcurrency bounds the calls to the queue that one cut has in flight.
+// backlogConcurrency bounds the calls to the queue that one watermark has in flight.
 const backlogConcurrency = 256
 
-// Sources are the linearizable reads from which cuts are taken.
+// Sources are the linearizable reads from which watermarks are taken.
 type Sources struct {
 	Metastore interface {
 		ListPositions(ctx context.Context) (map[uint32]clusterview.Position, int64, error)
@@ -49,10 +49,10 @@ type prefix struct {
 	appendedEnd, readEnd uint64
 }
 
-// cut is one immutable observation of the cluster.
+// watermark is one immutable observation of the cluster.
 //
 // Invariant: its fields were read in the order in which they are declared.
-type cut struct {
+type watermark struct {
 	startTime time.Time
 	// deletedBelow is such that a partition with a lower ID and no position was committed up to its seal, and deleted.
 	deletedBelow uint32
@@ -66,8 +66,8 @@ type cut struct {
 	snapshot int64
 }
 
-func (s Sources) takeCut(ctx context.Context) (*cut, error) {
-	c := &cut{startTime: time.Now(), deletedBelow: s.Views.GetView().NextPartitionID}
+func (s Sources) takeWatermark(ctx context.Context) (*watermark, error) {
+	c := &watermark{startTime: time.Now(), deletedBelow: s.Views.GetView().NextPartitionID}
 	positions, revision, err := s.Metastore.ListPositions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the committed positions: %w", err)
@@ -81,8 +81,8 @@ func (s Sources) takeCut(ctx context.Context) (*cut, error) {
 }
 
 // readPrefixes sets the prefixes of c. REQUIRES: view has every change up to c.revision.
-func (s Sources) readPrefixes(ctx context.Context, c *cut, view *clusterview.View) error {
-	// A partition that was deleted during the cut has commits that c.positions lacks, so only a later cut covers it.
+func (s Sources) readPrefixes(ctx context.Context, c *watermark, view *clusterview.View) error {
+	// A partition that was deleted during the watermark has commits that c.positions lacks, so only a later watermark covers it.
 	deletedEnd := queue.Position{Offset: math.MaxUint64}
 	deleted := queue.Backlog{Status: queue.Status{Trimmed: deletedEnd, End: deletedEnd}}
 	for id := range c.positions {
@@ -120,7 +120,7 @@ func (s Sources) readPrefixes(ctx context.Context, c *cut, view *clusterview.Vie
 	return err
 }
 
-func (c *cut) addBacklog(partition uint32, backlog queue.Backlog) {
+func (c *watermark) addBacklog(partition uint32, backlog queue.Backlog) {
 	appendPrefix := func(prefixes []prefix, tenantHash, end uint64) []prefix {
 		if end <= c.positions[partition].Offset {
 			return prefixes
@@ -134,19 +134,19 @@ func (c *cut) addBacklog(partition uint32, backlog queue.Backlog) {
 }
 
 // isCommitted reports whether the records of partition before end were committed when c read the positions.
-func (c *cut) isCommitted(partition uint32, end uint64) bool {
+func (c *watermark) isCommitted(partition uint32, end uint64) bool {
 	position, exists := c.positions[partition]
 	return position.Offset >= end || !exists && partition < c.deletedBelow
 }
 
-// prefixSelector returns the tenantPrefixes of a cut that matter to a caller.
-type prefixSelector func(*cut) []prefix
+// prefixSelector returns the tenantPrefixes of a watermark that matter to a caller.
+type prefixSelector func(*watermark) []prefix
 
-func selectAllTenants(c *cut) []prefix { return c.tenantPrefixes }
+func selectAllTenants(c *watermark) []prefix { return c.tenantPrefixes }
 
 func newTenantSelector(tenantID string) prefixSelector {
 	tenantHash := queue.HashTenant(tenantID)
-	return func(c *cut) []prefix {
+	return func(c *watermark) []prefix {
 		start, _ := slices.BinarySearchFunc(c.tenantPrefixes, tenantHash, func(p prefix, hash uint64) int { return cmp.Compare(p.tenantHash, hash) })
 		end := start
 		for end < len(c.tenantPrefixes) && c.tenantPrefixes[end].tenantHash == tenantHash {

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// The rejoin gate decides when a member may start etcd. Raft assumes that a disk never loses what was synced, and a
+// The rejoin check decides when a member may start etcd. Raft assumes that a disk never loses what was synced, and a
 // member cannot detect that its disk is an old copy, so every start is treated as one. There are two ways through:
 //
 //  1. Barrier. If the others have a leader, it commits a write, hands over to a new leader, and waits for that term's
@@ -20,7 +20,7 @@ import (
 //     again, so of two that each selected itself as the next, one reads the other's report.
 //
 // Invariant: no committed entry is lost while the disks that have lost data, and have not caught up since, are fewer
-// than half of the smallest number of voters that the cluster has had: old disks store that membership. With a majority empty or damaged, the gate stays closed.
+// than half of the smallest number of voters that the cluster has had: old disks store that membership. With a majority empty or damaged, no member passes the check.
 
 // initialTerm is the term of the entries that create a cluster. The first leader has a greater one.
 const initialTerm = 1
@@ -29,7 +29,7 @@ const initialTerm = 1
 type report struct {
 	Name    string
 	PeerURL string
-	// IsRunning is true from the moment the member passed the gate.
+	// IsRunning is true from the moment the member passed the rejoin check.
 	IsRunning bool
 	// IsListening is true once etcd accepts Raft messages, and IsCaughtUp once it has applied a write of its own.
 	IsListening, IsCaughtUp bool
@@ -57,7 +57,7 @@ func compareLogs(a, b report) int {
 type action int
 
 const (
-	// actionWait keeps the gate closed. The member collects reports again.
+	// actionWait keeps the member waiting. The member collects reports again.
 	actionWait action = iota
 	// actionRequestBarrier requests a barrier from the leader, and starts etcd if that succeeds.
 	actionRequestBarrier
@@ -82,9 +82,9 @@ func waitBecause(format string, arguments ...any) decision {
 	return decision{action: actionWait, reason: fmt.Sprintf(format, arguments...)}
 }
 
-// decideGateAction returns the next step of a member at the gate. It does no I/O. REQUIRES: others holds the members that answered
+// decideRejoinAction returns the next step of a member in the rejoin check. It does no I/O. REQUIRES: others holds the members that answered
 // a request sent after self last stopped; configured names the members in --members.
-func decideGateAction(self report, others []report, configured []string) decision {
+func decideRejoinAction(self report, others []report, configured []string) decision {
 	all := append([]report{self}, others...)
 	slices.SortFunc(all, func(a, b report) int { return compareLogs(b, a) })
 	if index := slices.IndexFunc(all, func(r report) bool { return r.IsLeader }); index >= 0 {
