@@ -36,6 +36,6 @@ type ReplayBatch struct {
 // ReplayResult is a writer's pack with the rows of the replayed records. Only that of a [Replay] has the ID of the record's request.
 type ReplayResult struct {
 	Pack *packmeta.Pack
-	// RequestID is claimed by an older controller during a rolling upgrade, which would discard records without it.
+	// RequestID selects the unreadable pointers that the swap of an exclusive replay removes.
 	RequestID batch.RequestID
 }

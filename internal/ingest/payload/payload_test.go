@@ -26,14 +26,10 @@ import (
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden fixture")
 
 func TestPointerMatchesGoldenFixtureAndDetectsCorruption(t *testing.T) {
-	checkPointerFixture(t, "testdata/pointer-v1", [16]byte{})
-	checkPointerFixture(t, "testdata/pointer-v2", [16]byte{0xcd, 15: 2})
-}
-
-func checkPointerFixture(t *testing.T, path string, requestID [16]byte) {
+	const path = "testdata/pointer-v2"
 	pointer := &Pointer{
 		Extent: Extent{Object: Object{ID: [16]byte{0xab, 15: 1}, PayloadEpoch: 300, Size: 70_000}, Locations: []string{"a", "b"}, Offset: 1000, Size: 12_000},
-		Tenant: tenant.Ref{ID: "acme", Incarnation: 7}, Hash: 1 << 63, UploadTime: 1_800_000_000_000, RequestID: requestID,
+		Tenant: tenant.Ref{ID: "acme", Incarnation: 7}, Hash: 1 << 63, UploadTime: 1_800_000_000_000, RequestID: [16]byte{0xcd, 15: 2},
 	}
 	if *shouldUpdate {
 		require.NoError(t, os.WriteFile(path, pointer.Encode(), 0o644))

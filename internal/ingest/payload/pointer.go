@@ -26,10 +26,8 @@ import (
 // The format is specified in docs/formats/payload.md.
 const (
 	// pointerVersion is the first byte. That of a record is below 0x80.
-	pointerVersion = 0x81
-	// requestIDVersion adds the request ID.
-	requestIDVersion = 0x82
-	checksumBytes    = 4
+	pointerVersion = 0x82
+	checksumBytes  = 4
 )
 
 // ErrUnreadable means that every endpoint has answered, and none has an intact copy of a pointer's record.
@@ -77,7 +75,7 @@ type Pointer struct {
 	Hash uint64
 	// UploadTime is in Unix milliseconds. It decides only whether the object is worth caching.
 	UploadTime int64
-	// RequestID is that of the record, for when the record cannot be read. It is zero in version 1.
+	// RequestID is that of the record, for when the record cannot be read.
 	RequestID [16]byte
 }
 
@@ -114,10 +112,7 @@ func (p *Pointer) Encode() []byte {
 	for _, location := range p.Locations {
 		encoded = wire.AppendBytes(encoded, location)
 	}
-	if p.RequestID != [16]byte{} {
-		encoded[0] = requestIDVersion
-		encoded = wire.AppendBytes(encoded, p.RequestID[:])
-	}
+	encoded = wire.AppendBytes(encoded, p.RequestID[:])
 	return binary.LittleEndian.AppendUint32(encoded, crc32c.Checksum(encoded))
 }
 
@@ -126,7 +121,7 @@ func HasPointerVersion(encoded []byte) bool { return len(encoded) > 0 && encoded
 
 // DecodePointer returns nil unless encoded is an intact pointer.
 func DecodePointer(encoded []byte) *Pointer {
-	if len(encoded) <= checksumBytes || encoded[0] != pointerVersion && encoded[0] != requestIDVersion {
+	if len(encoded) <= checksumBytes || encoded[0] != pointerVersion {
 		return nil
 	}
 	content := encoded[:len(encoded)-checksumBytes]
@@ -140,9 +135,7 @@ func DecodePointer(encoded []byte) *Pointer {
 	for range d.ReadCount() {
 		p.Locations = append(p.Locations, string(d.ReadBytes()))
 	}
-	if encoded[0] == requestIDVersion {
-		copy(p.RequestID[:], d.ReadBytes())
-	}
+	copy(p.RequestID[:], d.ReadBytes())
 	if d.Finish() != nil || !p.isValid() {
 		return nil
 	}
