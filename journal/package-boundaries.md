@@ -59,7 +59,7 @@ packages that may import etcd. The packages are not called `entry` and `view`, b
   version 1 with registration and the election, and their users need etcd anyway. A package of their own would export that state.
 - **`Client` keeps its other seven stores,** which share the state of the node's registration and of tenant space.
 
-Stored values and messages have no Go type names, and no member was renamed. The one visible difference is the package name in the text
+Stored values and messages have no Go type names, and the split renamed no member. The one visible difference is the package name in the text
 that `encoding/json` produces for a corrupt value of the wrong JSON type.
 
 Three alternating runs on four cores of a busy machine. The allocation counts are equal, within 2 of 2,105 for `ConfirmClaims`.
@@ -89,3 +89,32 @@ on a loaded machine of 32 cores:
 
 Unpinned runs of one binary differed by 20% and more, so they could not show a small loss. Two processes on one core get the same
 interference while they run the same case. Allocation counts of the pinned runs are equal within 0.2%.
+
+## Terms
+
+Seven types were called `record`, and `segment`, `generation` and `epoch` each had two meanings. Each term now has one in identifiers.
+Older journal entries use the former names.
+
+| term | meaning | formerly |
+|---|---|---|
+| record | One element of a queue partition. Other types are qualified: `metastore.StateRecord`, `wal.RecoveredRecord`, `csvRecord` | Also `payload.UploadRequest` and `clocklog.State` |
+| segment | The Parquet file of one tenant and table | Also a log file |
+| log file | One file of a queue node's WAL | segment |
+| owner epoch | Fences the commits of a partition's earlier writers | epoch |
+| payload epoch | Fences the deletion of the bulk path's objects | epoch |
+| log generation | Distinguishes a partition's records from those that had the same offsets before a loss | generation |
+| restore generation | The range of metastore revisions between two restores | generation |
+| rejoin check | Keeps a queue replica or a metastore member out of Raft until its disk is known to be current | gate |
+| incarnations | The newest known incarnation of each member of a partition | roster |
+| verification state | Whether a metastore member's database is verified, or is an unverified copy | witness |
+| watermark | One observation of commits and backlogs, from which freshness is computed | cut |
+| problems | What the inspection after a restore has found | findings |
+| soft-deleted | Removed by retention, with the bytes kept | held |
+
+Stored keys, metrics and the failpoint `disable/rejoin-gate` keep their names. CBOR keys derive from field names, so two renamed fields
+have tags: `Witness` in the messages between metastore members, and `Epoch` in `payload.Object`.
+
+## Code for earlier builds
+
+Only pointer version 1 existed solely for builds that were never released, and it is gone. The step from cluster version 1 stays:
+a cluster must start on the data directory of 0.1.0, and the same transaction initializes a new cluster and waits for old nodes to stop.
