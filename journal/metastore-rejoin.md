@@ -60,7 +60,7 @@ reports, decisions and starts as separate steps. It checks that no leader lacks 
 
 | gate | seeds that violate safety |
 |---|---|
-| As built, three and five members (`-gate-seeds 20000`) | 0 of 40,000 |
+| As built, three and five members (`-rejoin-seeds 20000`) | 0 of 40,000 |
 | None | 93 of 100 |
 | Everyone starts once everyone has answered | 80 of 100 |
 | A write by the others, but no new term | 4 of 100 |

@@ -4,4 +4,4 @@
 - **Symptom:** `finish-restore` refused a second download with `another restore was finished`.
 - **Cause:** the ID was read before the change log was applied, so the download found no markers.
 - **Fix:** the generation is looked up with the ID that the database has afterwards.
-- **Test:** `TestBackupWithoutStorageIDGetsANewGenerationForEachRestore`.
+- **Test:** `TestBackupWithoutStorageIDGetsANewRestoreGenerationForEachRestore`.

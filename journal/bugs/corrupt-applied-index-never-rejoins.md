@@ -5,4 +5,4 @@
 - **Cause:** nothing checked either number, and hashes with different compaction revisions give no verdict.
 - **Fix:** after a barrier, a database that is ahead of its log is discarded. Without a leader, it is damaged if it is ahead of every log. Compaction revisions are [compared](corrupt-lease-halts-cluster.md) before the hashes.
 - **Rejected:** treating every database that is ahead of its own log as damaged. etcd applies committed entries while it writes them, so a power loss could then cost a majority of the disks.
-- **Test:** `TestDamageOutsideTheKeysIsDiscarded`.
+- **Test:** `TestCorruptionOutsideTheKeysIsDiscarded`.

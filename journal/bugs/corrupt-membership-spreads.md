@@ -6,4 +6,4 @@
 - **Fix:** the key must equal the ID. A disk that has a voter under another name than that voter and another disk is damaged. A database that came in a snapshot is no witness until a verified member has confirmed it, unless all voters agree.
 - **Cost:** if two members differ at a start without a leader, and the third needs a snapshot, nothing shows which is right. They wait for a restore, where the one that happened to lead used to win.
 - **Left:** a leader whose bit flips while it serves counts as verified until its next comparison.
-- **Tests:** `TestDamageOutsideTheKeysIsDiscarded`, `TestMemberAndItsCopyDoNotOverruleAnother`, `TestOnlyCurrentMemberIsConfirmedByItsCopies`.
+- **Tests:** `TestCorruptionOutsideTheKeysIsDiscarded`, `TestMemberAndItsCopyDoNotOverruleAnother`, `TestOnlyCurrentMemberIsConfirmedByItsCopies`.

@@ -5,4 +5,4 @@
 - **Cause:** A read stopped at its first corrupt payload, and nothing else looked for damage.
 - **Fix:** One failure verifies the whole segment, and each repair requests the next. All 30,000 were then visible after 2 s. The node is unready meanwhile, yields after 2 s, and counts repairs for `ZorvaneQueueDiskFailing`.
 - **Cost:** The retained payloads of a damaged segment are read once or twice more.
-- **Test:** `TestOneFailedReadRepairsTheWholeSegment`.
+- **Test:** `TestOneFailedReadRepairsTheWholeLogFile`.

@@ -11,4 +11,4 @@ diverged partition back to the first generation from which nothing was committed
 
 **Cost.** One metastore key for each partition and generation.
 
-**Tests.** `TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored`, `TestRecoveryFromTheBucketAlone`, `TestRecordsAfterARollbackHaveANewGeneration`.
+**Tests.** `TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored`, `TestRecoveryFromTheBucketAlone`, `TestRecordsAfterARollbackHaveANewLogGeneration`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to two more flush intervals under load.
 
-**Tests.** `TestCutWaitsForTheWinnersOfBothClaims`, `TestCompleteCutHasEveryAcknowledgedEvent`.
+**Tests.** `TestWatermarkWaitsForTheWinnersOfBothClaims`, `TestCompleteWatermarkHasEveryAcknowledgedEvent`.

@@ -8,4 +8,4 @@
 - **Same kind,** found by reading: a store that did not answer counted as one without data. `list-backups` succeeded with one store of three. A log object, payload or pack whose last copy was
   unreachable was a gap or a loss, which `--stop-at-gap` or `--accept-data-loss` then accepted. Now `list-backups` needs a quorum, and an object is lost only if every store has been listed.
 - **Cost:** a store that returns during a command is not used by it. To accept a gap while a store is down, leave that store out of `--object-endpoints`. Nodes have no circuit breaker.
-- **Tests:** `TestCommandWaitsForAFrozenEndpointOnce`, `TestListFailsIfUnreachableLocationsCanHaveEveryCopy`, `TestPayloadOnAnUnreachableLocationIsNoFinding`, `TestLogObjectOnAnUnreachableLocationIsNoGap`.
+- **Tests:** `TestCommandWaitsForAFrozenEndpointOnce`, `TestListFailsIfUnreachableLocationsCanHaveEveryCopy`, `TestPayloadOnAnUnreachableLocationIsNoProblem`, `TestLogObjectOnAnUnreachableLocationIsNoGap`.

@@ -6,7 +6,7 @@
 | panic | fix | test |
 |---|---|---|
 | The disk is full, or a sync fails. The panic also made the next start discard an intact disk | The member logs the cause and exits with status 1 | `TestFullDiskExitsWithoutAPanic`, `TestCorrelatedFaults` |
-| A branch page is corrupt. The gate read only leaves | The gate traverses the pages. bbolt's `Check` cannot replace that: without a stored free list, it scans in a goroutine whose panic ends the process | `TestCorruptBranchKeyIsDamage` |
+| A branch page is corrupt. The gate read only leaves | The gate traverses the pages. bbolt's `Check` cannot replace that: without a stored free list, it scans in a goroutine whose panic ends the process | `TestCorruptBranchKeyIsCorruption` |
 | The member with the newest log panics at every start, and the others wait for it | After three panics without a verification between them, its disk counts as damaged, and so toward the limit on lost disks | `TestOthersStartWithoutAMemberThatKeepsCrashing` |
 | A barrier reads the database while etcd closes it (by reading) | It takes the lock that the hash takes | None; `TestHashIsRefusedOnceEtcdHasStoppedByItself` covers the lock |
 

@@ -5,4 +5,4 @@
 - **Cause:** payloads were checked only after the marker that fences the previous store.
 - **Fix:** they are also checked before it.
 - **Cost:** without `--accept-data-loss`, `finish-restore` reads the queue twice.
-- **Test:** `TestMissingPayloadIsAFinding`.
+- **Test:** `TestMissingPayloadIsAProblem`.

@@ -11,7 +11,7 @@
 | `crash.log` | `TestPanicDiscardsTheDiskIfOthersHaveALeader`, `TestPanicKeepsTheOnlyCurrentDisk` | The disk is always kept; it is never kept |
 | Defragmentation | `TestDefragmentationShrinksTheFileAndKeepsEveryKey` | No defragmentation |
 | 2 of 4 locations had replaced 1 of 3, which is unsafe | `TestStoppedLogNeedsNoQuorumButObeysAMarker` tries every subset of 3, 4 and 5 | One answer suffices; a majority is required |
-| A stub had replaced the controller's record | `TestLossOfTheLastEndThatAControllerReadIsAFinding` | The record's field is renamed |
+| A stub had replaced the controller's record | `TestLossOfTheLastEndThatAControllerReadIsAProblem` | The record's field is renamed |
 | The last date was no longer asserted | `TestDateAfterTheRangeSaturatesAtTheLastDate` | A late literal saturates a day earlier |
 | The Collector's and rsyslog's settings were copies of the documented ones, and rsyslog's memory queue was dropped | Both tests read `docs/agents.md` | `min_size` is raised; `event_id_field` names another field |
 | Fault tests passed without `duckdb` | With `CI=true` they fail | `duckdb` is not on `PATH` |
