@@ -174,8 +174,9 @@ func (e *execution) createSchedule(files []catalogclient.File) *schedule {
 	if e.plan.TimeOrder == plan.Unordered && e.recent.updateSpreading(hasManySmallFiles(files)) {
 		created.spreadSmallFiles()
 	}
-	if scan.IsLookup(e.plan) {
-		created.addProbes()
+	// An aggregation of few files would only wait longer for those that a probe defers.
+	if scan.IsLookup(e.plan) || len(files) > maxProbedFiles && scan.NamesIdentifier(e.plan) {
+		created.enableProbes()
 	}
 	return created
 }

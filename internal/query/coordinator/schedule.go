@@ -25,40 +25,43 @@ const (
 	// rowWindowGrowth times as many rows in progress as it has finished.
 	initialRowWindow = 4096
 	rowWindowGrowth  = 8
-	// maxProbedFiles is the number of files that a lookup probes in one round of reads.
+	// maxProbedFiles is the number of files that a probe reads in one round. A lookup that can stop early starts with that many.
 	maxProbedFiles = 64
 )
 
 // schedule decides which files to scan next and where. It does no I/O.
 //
-// A file moves from unreleased to the queue of its worker when it fits the row and byte windows, and
-// from there into a task when a worker has capacity. A file outside the needed range is dropped at either step.
-// The files of a probe skip the first step, and those that it defers start again.
+// A file moves from unreleased to the queue of its worker when it fits the windows, and from there into a task when a worker has
+// capacity. A file outside the needed range is dropped at either step. The large files of a lookup take these steps as probes, which
+// are charged for the little that they may read. Those that a probe defers take them again as scans, which are charged in full.
 type schedule struct {
-	unreleased []catalogclient.File
-	order      plan.TimeOrder
-	probes     []*scheduledTask
-	// deferred holds the files that probes have left. They keep their order by waiting until runningProbeCount is 0.
-	deferred          []catalogclient.File
-	runningProbeCount int
-	// workerNames[0] is the coordinator.
-	workerNames []string
-	workers     []workerQueue
+	scans, probes fileQueues
+	order         plan.TimeOrder
+	// deferred holds the files that probes have left. They keep their order by waiting until probedFileCount is 0.
+	deferred []catalogclient.File
+	// workerNames[0] is the coordinator. runningCounts holds the number of tasks of each worker.
+	workerNames   []string
+	runningCounts []int
 	// placedFiles holds the worker indexes that replace hashing.
 	placedFiles map[catalogclient.FileID]int
 
-	bytesPerWorker              int64
-	tasksPerWorker              int
-	rowWindow, byteWindow       int64
-	releasedRows, releasedBytes int64 // of the files in queues and running tasks
-	finishedRows, localBytes    int64
+	bytesPerWorker        int64
+	tasksPerWorker        int
+	rowWindow, byteWindow int64
+	// These count the files in queues and running tasks: the rows of scans, the bytes of all, and the files of probes.
+	releasedRows, releasedBytes, probedFileCount int64
+	// probeCredit is the number of further files that may be probed. It grows with the files that needed no scan.
+	probeCredit              int64
+	finishedRows, localBytes int64
 
 	runningCount, taskCount, skippedFileCount int
 }
 
-type workerQueue struct {
-	files        []catalogclient.File
-	runningCount int
+// fileQueues holds the files that wait for one kind of task.
+type fileQueues struct {
+	isProbe    bool
+	unreleased []catalogclient.File
+	byWorker   [][]catalogclient.File
 }
 
 type scheduledTask struct {
@@ -68,118 +71,139 @@ type scheduledTask struct {
 	isProbe     bool
 }
 
-// newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
+// newSchedule takes ownership of files. byteWindow bounds the bytes that the files in progress may read, which are
 // charged to the tenant's read rate only afterwards.
 func newSchedule(files []catalogclient.File, order plan.TimeOrder, workerNames []string, tasksPerWorker int, byteWindow int64) *schedule {
 	s := &schedule{
-		unreleased:     files,
+		scans:          fileQueues{unreleased: files, byWorker: make([][]catalogclient.File, len(workerNames))},
+		probes:         fileQueues{isProbe: true, byWorker: make([][]catalogclient.File, len(workerNames))},
 		workerNames:    workerNames,
-		workers:        make([]workerQueue, len(workerNames)),
+		runningCounts:  make([]int, len(workerNames)),
 		rowWindow:      initialRowWindow,
 		byteWindow:     byteWindow,
+		probeCredit:    maxProbedFiles,
 		tasksPerWorker: tasksPerWorker,
 		bytesPerWorker: sumSizes(files) / int64(len(workerNames)),
 	}
 	if s.order = order; order == plan.Unordered {
-		s.rowWindow = math.MaxInt64
+		s.rowWindow, s.probeCredit = math.MaxInt64, int64(len(files))
 	}
-	s.sortFiles()
+	sortFiles(files, order)
 	return s
 }
 
-func (s *schedule) sortFiles() {
-	switch s.order {
+func sortFiles(files []catalogclient.File, order plan.TimeOrder) {
+	switch order {
 	case plan.NewestFirst:
-		slices.SortFunc(s.unreleased, func(a, b catalogclient.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
+		slices.SortFunc(files, func(a, b catalogclient.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
 	case plan.OldestFirst:
-		slices.SortFunc(s.unreleased, func(a, b catalogclient.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
+		slices.SortFunc(files, func(a, b catalogclient.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
 	case plan.Unordered:
 	}
 }
 
-// addProbes gives the large files of a lookup to one task for each of their workers, unless there are too many. The token filters
-// exclude most files at less cost than a call for each.
-func (s *schedule) addProbes() {
-	probed := slices.DeleteFunc(slices.Clone(s.unreleased), func(file catalogclient.File) bool { return !worker.CanProbe(&file) })
-	if len(probed) > maxProbedFiles {
-		return
-	}
-	s.unreleased = slices.DeleteFunc(s.unreleased, func(file catalogclient.File) bool { return worker.CanProbe(&file) })
-	for _, file := range probed {
-		workerIndex := s.assignWorker(&file)
-		index := slices.IndexFunc(s.probes, func(probe *scheduledTask) bool { return probe.workerIndex == workerIndex })
-		if index < 0 {
-			index, s.probes = len(s.probes), append(s.probes, &scheduledTask{workerIndex: workerIndex, isProbe: true})
+// enableProbes gives the large files to probes, since the token filters exclude most files of a lookup. REQUIRES: no task has started.
+func (s *schedule) enableProbes() {
+	files, scanned := s.scans.unreleased, []catalogclient.File(nil)
+	s.probes.unreleased = files[:0]
+	for index := range files {
+		if worker.CanProbe(&files[index]) {
+			s.probes.unreleased = append(s.probes.unreleased, files[index])
+		} else {
+			scanned = append(scanned, files[index])
 		}
-		s.probes[index].files = append(s.probes[index].files, file)
 	}
+	s.scans.unreleased = scanned
 }
 
 // startTask returns the next task, or nil if none can start now. If it returns nil while no task is
 // running, the query is complete.
 func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
-	if len(s.probes) > 0 {
-		probe := s.probes[0]
-		s.probes, s.runningProbeCount = s.probes[1:], s.runningProbeCount+1
-		return s.countTask(probe)
-	}
 	for s.runningCount < maxTasks {
 		s.releaseFiles(neededRange)
-		workerIndex, queue := s.chooseQueue()
+		queues := &s.probes
+		workerIndex, queue := s.chooseQueue(queues)
 		if queue == nil {
-			break
+			queues = &s.scans
+			if workerIndex, queue = s.chooseQueue(queues); queue == nil {
+				break
+			}
 		}
-		if files, byteCount := s.takeFiles(queue, neededRange); len(files) > 0 {
-			return s.countTask(&scheduledTask{workerIndex: workerIndex, files: files, byteCount: byteCount})
+		if task := s.takeFiles(queue, queues.isProbe, neededRange); len(task.files) > 0 {
+			task.workerIndex = workerIndex
+			s.runningCounts[workerIndex]++
+			s.runningCount++
+			s.taskCount++
+			return task
 		}
 	}
 	return nil
 }
 
-func (s *schedule) countTask(task *scheduledTask) *scheduledTask {
-	s.workers[task.workerIndex].runningCount++
-	s.runningCount++
-	s.taskCount++
-	return task
-}
-
 // finishTask ends a task. deferredFiles holds the indexes of the files that a probe did not scan.
 func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
-	s.workers[task.workerIndex].runningCount--
-	if s.runningCount--; task.isProbe {
+	s.runningCounts[task.workerIndex]--
+	s.runningCount--
+	for i := range task.files {
+		s.addToWindows(&task.files[i], task.isProbe, -1)
+	}
+	if task.isProbe {
 		for _, index := range deferredFiles {
 			s.deferred = append(s.deferred, task.files[index])
 		}
-		if s.runningProbeCount--; s.runningProbeCount == 0 || s.order == plan.Unordered {
-			s.unreleased, s.deferred = append(s.unreleased, s.deferred...), nil
-			s.sortFiles()
-		}
+		s.probeCredit += int64(len(task.files)-len(deferredFiles)) * rowWindowGrowth
 		return
 	}
-	for i := range task.files {
-		s.removeFromWindows(&task.files[i])
-		s.finishedRows += task.files[i].RowCount
-	}
+	s.finishedRows += sumRowCounts(task.files)
 	s.rowWindow = max(s.rowWindow, s.finishedRows*rowWindowGrowth)
+	s.probeCredit += int64(len(task.files))
 }
 
-func (s *schedule) removeFromWindows(file *catalogclient.File) {
-	s.releasedRows -= file.RowCount
-	s.releasedBytes -= file.Size
+func estimateCharge(file *catalogclient.File, isProbe bool) (byteCount int64) {
+	if isProbe {
+		return worker.EstimateProbeBytes(file)
+	}
+	return file.Size
+}
+
+// addToWindows counts file as released if sign is 1, and reverts that if it is -1.
+func (s *schedule) addToWindows(file *catalogclient.File, isProbe bool, sign int64) {
+	if s.releasedBytes += sign * estimateCharge(file, isProbe); isProbe {
+		s.probedFileCount += sign
+	} else {
+		s.releasedRows += sign * file.RowCount
+	}
 }
 
 func (s *schedule) releaseFiles(neededRange plan.TimeRange) {
-	for ; len(s.unreleased) > 0 && s.releasedRows < s.rowWindow && s.releasedBytes < s.byteWindow; s.unreleased = s.unreleased[1:] {
-		file := &s.unreleased[0]
-		if !neededRange.Overlaps(worker.GetTimeRange(file)) {
-			s.skippedFileCount++
-			continue
-		}
-		queue := &s.workers[s.assignWorker(file)]
-		queue.files = append(queue.files, *file)
-		s.releasedRows += file.RowCount
-		s.releasedBytes += file.Size
+	if len(s.deferred) > 0 && (s.probedFileCount == 0 || s.order == plan.Unordered) {
+		s.scans.unreleased, s.deferred = append(s.scans.unreleased, s.deferred...), nil
+		sortFiles(s.scans.unreleased, s.order)
 	}
+	for len(s.scans.unreleased) > 0 && s.releasedRows < s.rowWindow && s.releasedBytes < s.byteWindow {
+		s.releaseFile(&s.scans, neededRange)
+	}
+	if s.releasedBytes == 0 {
+		s.probeCredit = max(s.probeCredit, 1) // Files that were dropped have earned none.
+	}
+	for len(s.probes.unreleased) > 0 && len(s.deferred) == 0 && s.probeCredit > 0 && s.releasedBytes < s.byteWindow {
+		if s.releaseFile(&s.probes, neededRange) {
+			s.probeCredit--
+		}
+	}
+}
+
+// releaseFile moves the first unreleased file of queues to its worker, or drops it and returns false.
+func (s *schedule) releaseFile(queues *fileQueues, neededRange plan.TimeRange) bool {
+	file := &queues.unreleased[0]
+	if queues.unreleased = queues.unreleased[1:]; !neededRange.Overlaps(worker.GetTimeRange(file)) {
+		s.skippedFileCount++
+		return false
+	}
+	queue := &queues.byWorker[s.assignWorker(file)]
+	*queue = append(*queue, *file)
+	s.addToWindows(file, queues.isProbe, 1)
+	return true
 }
 
 // hasManySmallFiles reports whether the coordinator cannot keep all small ones of files.
@@ -210,42 +234,45 @@ func (s *schedule) assignWorker(file *catalogclient.File) int {
 
 // chooseQueue returns the least busy worker that has files and capacity, with its queue. If there is none,
 // a half idle worker takes from the longest queue, which evens out slow workers and uneven hashing.
-func (s *schedule) chooseQueue() (workerIndex int, queue *workerQueue) {
-	var longest *workerQueue
+func (s *schedule) chooseQueue(queues *fileQueues) (workerIndex int, queue *[]catalogclient.File) {
+	var longest *[]catalogclient.File
 	leastBusyIndex := 0
-	for i := range s.workers {
-		candidate := &s.workers[i]
-		if candidate.runningCount < s.workers[leastBusyIndex].runningCount {
+	for i, runningCount := range s.runningCounts {
+		if runningCount < s.runningCounts[leastBusyIndex] {
 			leastBusyIndex = i
 		}
-		if len(candidate.files) == 0 {
+		candidate := &queues.byWorker[i]
+		if len(*candidate) == 0 {
 			continue
 		}
-		if longest == nil || len(candidate.files) > len(longest.files) {
+		if longest == nil || len(*candidate) > len(*longest) {
 			longest = candidate
 		}
-		if candidate.runningCount < s.tasksPerWorker && (queue == nil || candidate.runningCount < queue.runningCount) {
+		if runningCount < s.tasksPerWorker && (queue == nil || runningCount < s.runningCounts[workerIndex]) {
 			workerIndex, queue = i, candidate
 		}
 	}
-	if queue == nil && s.workers[leastBusyIndex].runningCount*2 < s.tasksPerWorker {
+	if queue == nil && s.runningCounts[leastBusyIndex]*2 < s.tasksPerWorker {
 		return leastBusyIndex, longest
 	}
 	return workerIndex, queue
 }
 
-func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) (files []catalogclient.File, byteCount int64) {
+// takeFiles returns a task, without a worker, for the first files of queue. It has no files if none is needed.
+func (s *schedule) takeFiles(queue *[]catalogclient.File, isProbe bool, neededRange plan.TimeRange) *scheduledTask {
+	maxFileCount, maxByteCount := maxTaskFiles, int64(maxTaskBytes)
+	if isProbe {
+		maxFileCount, maxByteCount = maxProbedFiles, math.MaxInt64
+	}
 	// The task's files are compacted in the part of the queue that it consumes.
-	files = queue.files[:0]
-	for ; len(queue.files) > 0 && len(files) < maxTaskFiles && byteCount < maxTaskBytes; queue.files = queue.files[1:] {
-		file := &queue.files[0]
-		if neededRange.Overlaps(worker.GetTimeRange(file)) {
-			files = append(files, *file)
-			byteCount += file.Size
+	task := &scheduledTask{files: (*queue)[:0], isProbe: isProbe}
+	for ; len(*queue) > 0 && len(task.files) < maxFileCount && task.byteCount < maxByteCount; *queue = (*queue)[1:] {
+		if file := &(*queue)[0]; neededRange.Overlaps(worker.GetTimeRange(file)) {
+			task.files, task.byteCount = append(task.files, *file), task.byteCount+estimateCharge(file, isProbe)
 		} else {
-			s.removeFromWindows(file)
+			s.addToWindows(file, isProbe, -1)
 			s.skippedFileCount++
 		}
 	}
-	return files, byteCount
+	return task
 }

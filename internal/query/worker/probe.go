@@ -5,10 +5,16 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
-// maxProbedRowGroups is the number of row groups that the probes of one query may scan on one worker.
-const maxProbedRowGroups = 16
+// maxEagerRowGroups is the number of row groups that the probes of one query fetch whole on one worker, which saves a round trip for
+// each match. Further ones are mostly false positives, so their filters' columns are read first.
+const maxEagerRowGroups = 16
+
+// A probe scans up to minProbedRowGroups row groups of a file, plus one for each probedRowGroupDivisor that it has. False positives
+// alone leave about 1% of the row groups.
+const minProbedRowGroups, probedRowGroupDivisor = 2, 32
 
 // maxTinyRowGroupBytes is the size up to which a row group costs less to scan than to defer. A compacted one may have no filter.
 const maxTinyRowGroupBytes = 128 << 10
@@ -22,13 +28,19 @@ func CanProbe(file *catalogclient.File) bool {
 	return file.Size > maxSmallFileBytes && file.NewestRevision < file.Revision
 }
 
-// admitToProbe reports whether rowGroups, which the token filters of a file allow, are few enough for a probe to scan. False
-// positives alone leave about 1% of the row groups.
+// EstimateProbeBytes returns about the most that a probe reads of file: its footer, its filters, and the row groups that admitToProbe allows.
+func EstimateProbeBytes(file *catalogclient.File) int64 {
+	rowGroupSize := file.Size / (file.RowCount/segment.MaxRowGroupRows + 1)
+	return min(file.Size, file.FooterSize+maxWholeFilterBytes+minProbedRowGroups*rowGroupSize+file.Size/probedRowGroupDivisor)
+}
+
+// admitToProbe reports whether rowGroups, which the token filters of a file allow, are few enough for a probe to scan.
 func (s *fileScan) admitToProbe(rowGroups []int) bool {
 	all := s.reader.footer.RowGroups
 	rowGroups = slices.DeleteFunc(slices.Clone(rowGroups), func(index int) bool { return !all[index].HasFilter && all[index].Range.Size <= maxTinyRowGroupBytes })
-	if len(rowGroups) > 2+len(all)/32 || slices.ContainsFunc(rowGroups, func(index int) bool { return !all[index].HasFilter }) {
+	if len(rowGroups) > minProbedRowGroups+len(all)/probedRowGroupDivisor || slices.ContainsFunc(rowGroups, func(index int) bool { return !all[index].HasFilter }) {
 		return false
 	}
-	return s.reader.query.probedRowGroupCount.Add(int64(len(rowGroups))) <= maxProbedRowGroups
+	s.isEager = s.reader.query.probedRowGroupCount.Add(int64(len(rowGroups))) <= maxEagerRowGroups
+	return true
 }

@@ -72,7 +72,8 @@ type fileScan struct {
 	reader                 *fileReader
 	plan                   *plan.Plan
 	maxScanners, maxTables int
-	isProbe                bool
+	// isEager is set if a probe fetches its row groups whole.
+	isProbe, isEager bool
 	// idleTables holds those of tables that no scanner has borrowed.
 	idleTables chan *scanner
 	tables     []*scanner
@@ -132,10 +133,10 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
 	}
-	if !s.isProbe {
-		s.reader.decodingGroups = []*lazyGroup{s.reader.files}
-	} else if !s.admitToProbe(rowGroups) {
+	if s.isProbe && !s.admitToProbe(rowGroups) {
 		return nil, stats, errDeferred
+	} else if !s.isEager {
+		s.reader.decodingGroups = []*lazyGroup{s.reader.files}
 	}
 	if rowGroups = s.takeCachedRowGroups(rowGroups); s.plan.TimeOrder == plan.Unordered {
 		s.reader.query.rank.expectRowGroups(s.reader.footer, rowGroups)
@@ -157,7 +158,7 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 // quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
 // It expects matches until a batch shows that they are rare.
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
-	batchSize, expectsMatches := len(rowGroups), s.isProbe
+	batchSize, expectsMatches := len(rowGroups), s.isEager
 	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
 		batchSize, expectsMatches = countOverlappingRowGroups(s.reader.footer.RowGroups, rowGroups, s.plan.TimeOrder), true
 	}

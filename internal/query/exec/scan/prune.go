@@ -90,6 +90,13 @@ func IsLookup(p *plan.Plan) bool {
 	return p.TimeOrder == plan.Unordered || slices.ContainsFunc(p.Filter, containsIdentifier)
 }
 
+// NamesIdentifier reports whether token filters can test a conjunct of p that names an identifier.
+func NamesIdentifier(p *plan.Plan) bool {
+	return slices.ContainsFunc(p.Filter, func(predicate *plan.Expression) bool {
+		return containsIdentifier(predicate) && len(appendProbes(nil, []*plan.Expression{predicate}, nil)) > 0
+	})
+}
+
 // HasCheapFilter reports whether the filter of p, if any, only compares fields with constants, and names no identifier, which would
 // leave too few rows for their rendering to matter.
 func HasCheapFilter(p *plan.Plan) bool {
