@@ -35,6 +35,13 @@ func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.
 	defer n.Close()
 	slog.SetDefault(n.Logger)
 	n.Logger.Info("node started", "role", role, "url", n.URL)
+	if tuning.Roles[role].ScalesProcessors {
+		go func() {
+			if n.WaitUntilReady(ctx) { // The role has then sized its pools by the full count.
+				tuning.ScaleProcessors(ctx)
+			}
+		}()
+	}
 	return n.RunUntilFailure(func() error {
 		if err := run(n); ctx.Err() == nil {
 			return err

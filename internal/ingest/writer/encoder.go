@@ -26,7 +26,10 @@ const (
 	maxReasonBytes    = 256
 )
 
-// packEncoder encodes packs, one at a time, on up to GOMAXPROCS workers.
+// processorCount is GOMAXPROCS at the start of the process. The current value follows the load.
+var processorCount = runtime.GOMAXPROCS(0)
+
+// packEncoder encodes packs, one at a time, on up to processorCount workers.
 type packEncoder struct {
 	workers []*segmentEncoder
 	// spareBuffers holds those of uploaded packs. A new one would take a page fault for every page.
@@ -50,7 +53,7 @@ type segmentTask struct {
 
 func newPackEncoder(isCompressed bool) *packEncoder {
 	e := &packEncoder{spareBuffers: make(chan []byte, 2)}
-	for range runtime.GOMAXPROCS(0) {
+	for range processorCount {
 		e.workers = append(e.workers, &segmentEncoder{writer: segment.Writer{IsCompressed: isCompressed}})
 	}
 	return e

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"context"
-	"runtime"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
@@ -24,7 +23,7 @@ type encoderPool struct {
 }
 
 func newEncoderPool(isCompressed bool) *encoderPool {
-	return &encoderPool{isCompressed: isCompressed, scheduler: fairqueue.NewScheduler(runtime.GOMAXPROCS(0)), oversizedSlot: fairqueue.NewScheduler(1)}
+	return &encoderPool{isCompressed: isCompressed, scheduler: fairqueue.NewScheduler(processorCount), oversizedSlot: fairqueue.NewScheduler(1)}
 }
 
 // takeEncoder requires a slot of the scheduler.

@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -28,6 +30,17 @@ func (n *Node) checkReadiness() error {
 		return (*check)()
 	}
 	return errors.New("the node is starting")
+}
+
+// WaitUntilReady reports whether the node became ready before ctx ended.
+func (n *Node) WaitUntilReady(ctx context.Context) bool {
+	const pollInterval = 500 * time.Millisecond
+	for retry.Sleep(ctx, pollInterval) {
+		if n.checkReadiness() == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) newReadinessGauge() prometheus.Collector {
