@@ -188,6 +188,8 @@ type Leader struct {
 	// Responsive is false while the node is unreachable or late with its replies, and for a short
 	// time after the partition was found without a leader.
 	Responsive bool
+	// Delay estimates how long the node takes to answer this client's appends. It falls to 0 while it gets none.
+	Delay time.Duration
 	// IsCutOff is true while this client can reach neither the partition's leader nor most of its members. An election or a slow disk does not set it.
 	IsCutOff bool
 }

@@ -18,7 +18,12 @@ func (a *API) registerMetrics() *metrics {
 		factory.NewCounterFunc(describe(name, help), func() float64 { return float64(count()) })
 	}
 	exportCount("append_hedges_total", "Copies sent because an append was late.", a.appender.CountHedges)
-	exportCount("append_failures_total", "Copies whose append failed.", a.appender.CountFailures)
+	exportCount("append_diversions_total", "Copies that avoided a slow queue leader.", a.appender.CountDiversions)
+	for reason, count := range a.appender.ListFailureCounters() {
+		options := describe("append_failures_total", "Copies whose append failed, by reason.")
+		options.ConstLabels = prometheus.Labels{"reason": reason}
+		factory.NewCounterFunc(options, func() float64 { return float64(count()) })
+	}
 	exportCount("lost_records_total", "Acknowledged records whose queue offsets were issued again.", a.appender.CountLostRecords)
 	exportCount("quota_fallbacks_total", "Requests admitted or refused without the tenant's quota owner.", a.Quotas.CountFallbacks)
 	exportGauge := func(name, help string, getValue func() float64) {

@@ -1,5 +1,5 @@
-// Package hedge appends a record to the first of several partitions that acknowledges it. It fails over after an error, and
-// sends a second copy when a reply is late. Extra copies are harmless, because the deduplicator keeps one per request ID.
+// Package hedge appends a record to the first of several partitions that acknowledges it. It avoids a slow leader, fails over after
+// an error, and sends a second copy when a reply is late. Extra copies are harmless, because the deduplicator keeps one per request ID.
 package hedge
 
 import (
@@ -33,6 +33,9 @@ const (
 	// A late copy is overtaken once a copy that was sent overtakeMargin after it is acknowledged. Until then the whole queue
 	// may be slow, and hedges would only add to its load, so one at a time is sent.
 	overtakeMargin = baseDelay / 2
+	// A leader is avoided while its delay exceeds another's by slowLeaderMargin, which is more than the linger of a healthy one. A
+	// tenant that uses fewer partitions gets fewer segments.
+	slowLeaderMargin = baseDelay / 2
 	// maxHedgeCount limits the hedges of one request.
 	maxHedgeCount = 3
 
@@ -64,7 +67,8 @@ type Appender struct {
 	ends      [trackedPartitionCount]acknowledgedEnd
 	logger    *slog.Logger
 
-	hedgeCount, failureCount, lostCount atomic.Int64
+	hedgeCount, diversionCount, lostCount atomic.Int64
+	failureCounts                         [len(failureReasons)]atomic.Int64
 	// unreportedLosses has a key for each partition that has lost records since ReportLosses last passed it on.
 	unreportedLosses sync.Map
 }
@@ -79,8 +83,8 @@ func NewAppender(client queue.Client, logger *slog.Logger) *Appender {
 // CountHedges returns the number of copies that were sent because another was late.
 func (a *Appender) CountHedges() int64 { return a.hedgeCount.Load() }
 
-// CountFailures returns the number of copies whose append failed.
-func (a *Appender) CountFailures() int64 { return a.failureCount.Load() }
+// CountDiversions returns the number of copies that avoided a slow leader.
+func (a *Appender) CountDiversions() int64 { return a.diversionCount.Load() }
 
 // CountLostRecords returns a lower bound of the acknowledged records that the queue has lost, as after a rollback of its disks.
 func (a *Appender) CountLostRecords() int64 { return a.lostCount.Load() }

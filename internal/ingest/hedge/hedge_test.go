@@ -14,6 +14,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -28,7 +29,9 @@ type fakePartition struct {
 	cutOffFrom time.Time
 	offset     uint64
 	latency    time.Duration
-	err        error
+	// delay is what the client reports for the leader.
+	delay time.Duration
+	err   error
 	// errUntil, if set, ends err.
 	errUntil time.Time
 }
@@ -43,7 +46,7 @@ type fakeQueue struct {
 func (q *fakeQueue) GetLeader(id uint32) queue.Leader {
 	partition := q.partitions[id]
 	isCutOff := !partition.cutOffFrom.IsZero() && !time.Now().Before(partition.cutOffFrom)
-	return queue.Leader{Name: partition.leader, Responsive: !partition.isUnresponsive && !isCutOff, IsCutOff: isCutOff}
+	return queue.Leader{Name: partition.leader, Responsive: !partition.isUnresponsive && !isCutOff, Delay: partition.delay, IsCutOff: isCutOff}
 }
 
 func (q *fakeQueue) Append(ctx context.Context, id uint32, _ string, _ []byte) (queue.AppendResult, error) {
@@ -85,6 +88,13 @@ func TestAppend(t *testing.T) {
 		"unresponsive leader is skipped": {
 			[]fakePartition{{leader: "a", isUnresponsive: true}, healthy}, []uint32{1}, normalLatency, "",
 		},
+		"slow leader is skipped": {[]fakePartition{{leader: "a", delay: baseDelay}, {leader: "b", delay: baseDelay}, healthy}, []uint32{2}, normalLatency, ""},
+		"equally slow leaders keep their order": {
+			[]fakePartition{{leader: "a", delay: time.Second + slowLeaderMargin}, {leader: "b", delay: time.Second}}, []uint32{0}, 0, "",
+		},
+		"slow leader precedes an unresponsive one": {
+			[]fakePartition{{leader: "a", delay: time.Second}, {leader: "b", isUnresponsive: true}}, []uint32{0}, 0, "",
+		},
 		"hedge avoids the frozen leader": {[]fakePartition{frozen, frozen, healthy}, []uint32{0, 2}, baseDelay + normalLatency, ""},
 		"failed hedge fails over at once": {
 			[]fakePartition{frozen, {leader: "b", err: queue.ErrUnavailable}, healthy}, []uint32{0, 1, 2}, baseDelay + normalLatency, "",
@@ -116,6 +126,27 @@ func TestAppend(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowOverflowLeaderDoesNotDivertToSharedPartitions(t *testing.T) {
+	client := &fakeQueue{partitions: []fakePartition{{leader: "a", delay: time.Second}, {leader: "b"}}}
+	topology := placement.NewTopology([]placement.Partition{{ID: 0, Leader: "a", IsOverflow: true}, {ID: 1, Leader: "b"}})
+	route := placement.NewRouter(placement.Config{SharedRate: 1, OverflowRate: 1}, tenant.Ref{ID: "t"}).ChooseRoute(0, topology, placement.Demand{}, 2)
+	require.Equal(t, []uint32{0, 1}, route.GetPartitions())
+	result, err := newTestAppender(client).Append(t.Context(), time.Now(), route, "t", nil)
+	require.NoError(t, err)
+	require.Zero(t, result.Partition)
+}
+
+func TestFailuresAreCountedByReason(t *testing.T) {
+	appender := newTestAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", err: queue.ErrOverloaded}, {leader: "b", err: queue.ErrDeleted}, {leader: "c"}}})
+	_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0, 1, 2), "t", nil)
+	require.NoError(t, err)
+	var reasons []string
+	for reason, count := range appender.ListFailureCounters() {
+		reasons = append(reasons, slices.Repeat([]string{reason}, int(count()))...)
+	}
+	require.Equal(t, []string{"overloaded", "other"}, reasons)
 }
 
 func TestNoCopyIsSentAfterAPauseBeforeTheCall(t *testing.T) {

@@ -154,7 +154,8 @@ func (op *operation) tryPartitions(isSelective bool) {
 }
 
 // choosePartition marks as in flight, and returns the index of, the first untried partition whose leader is responsive and
-// has no copy in flight. If there is none and isSelective is false, it takes the first untried partition.
+// has no copy in flight, or else a peer of that partition whose leader is much faster. If there is none and isSelective is false,
+// it takes the first untried partition.
 func (op *operation) choosePartition(isSelective bool) (index int, isFound bool) {
 	if time.Since(op.startedAt) >= Timeout { // After a pause, the context's timer may not have run yet.
 		op.cancel()
@@ -164,24 +165,30 @@ func (op *operation) choosePartition(isSelective bool) (index int, isFound bool)
 	}
 	op.mutex.Lock()
 	defer op.mutex.Unlock()
-	chosenIndex, chosenLeader := -1, ""
+	chosenIndex, chosen, isEligible, isDiverted := -1, queue.Leader{}, false, false
 	for index, partition := range op.route.GetPartitions() {
+		if isEligible && (chosen.Delay <= slowLeaderMargin || index >= op.route.CountPeers()) {
+			break
+		}
 		if op.states[index] != untried {
 			continue
 		}
-		leader := op.appender.queue.GetLeader(partition)
-		if leader.Responsive && !slices.Contains(op.leaders[:], leader.Name) {
-			chosenIndex, chosenLeader = index, leader.Name
-			break
-		}
-		if chosenIndex < 0 && !isSelective {
-			chosenIndex, chosenLeader = index, leader.Name
+		switch leader := op.appender.queue.GetLeader(partition); {
+		case !leader.Responsive || slices.Contains(op.leaders[:], leader.Name):
+			if chosenIndex < 0 && !isSelective {
+				chosenIndex, chosen = index, leader
+			}
+		case !isEligible || leader.Delay+slowLeaderMargin < chosen.Delay:
+			chosenIndex, chosen, isEligible, isDiverted = index, leader, true, isEligible
 		}
 	}
 	if chosenIndex < 0 {
 		return 0, false
 	}
-	op.states[chosenIndex], op.leaders[chosenIndex] = inFlight, chosenLeader
+	if isDiverted {
+		op.appender.diversionCount.Add(1)
+	}
+	op.states[chosenIndex], op.leaders[chosenIndex] = inFlight, chosen.Name
 	return chosenIndex, true
 }
 
@@ -201,7 +208,7 @@ func (op *operation) appendTo(index int) {
 		op.result, op.isAcknowledged = Result{AppendResult: reply, Partition: partition}, true
 		op.cancel()
 	case err != nil && op.ctx.Err() == nil:
-		op.appender.failureCount.Add(1)
+		op.appender.countFailure(err)
 		op.lastErr = fmt.Errorf("append to partition %d: %w", partition, err)
 		if errors.Is(err, queue.ErrPointerRefused) {
 			op.cancel()

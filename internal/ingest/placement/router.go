@@ -43,6 +43,8 @@ type Demand struct {
 type Route struct {
 	ids    [MaxRouteLength]uint32
 	length int
+	// fallbackCount counts the shared partitions that end an overflow route.
+	fallbackCount int
 	// IsOverflow reports that the first partition is an overflow partition.
 	IsOverflow bool
 }
@@ -57,6 +59,11 @@ func NewRoute(ids ...uint32) Route {
 // GetPartitions returns the partition IDs. The result aliases r.
 func (r *Route) GetPartitions() []uint32 {
 	return r.ids[:r.length]
+}
+
+// CountPeers returns how many partitions, from the first on, are of one kind. Only a failure or a late copy justifies a later one.
+func (r *Route) CountPeers() int {
+	return r.length - r.fallbackCount
 }
 
 func (r *Route) extend(ids []uint32) {
@@ -113,7 +120,7 @@ func (r *Router) ChooseRoute(now time.Duration, topology *Topology, demand Deman
 		width = min(width, len(order.IDs)) // Other heavy tenants' partitions are better to share than quiet tenants'.
 	}
 	r.nextIndex = (r.nextIndex + 1) % width
-	route := Route{IsOverflow: true}
+	route := Route{IsOverflow: true, fallbackCount: len(r.shared)}
 	// The partitions in use come first, starting at nextIndex, then the next ones in the order.
 	for step := range min(len(order.IDs), 1+overflowAlternativeCount) {
 		index := step

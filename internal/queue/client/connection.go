@@ -45,6 +45,7 @@ type connection struct {
 	calls                 map[uint64]pendingCall
 	// waitingSince is the time of the last reply or of the oldest call, whichever is later.
 	waitingSince time.Time
+	appendDelay  appendDelay
 	windows      map[uint64]*tenantWindow
 	isClosed     bool
 }
@@ -52,6 +53,8 @@ type connection struct {
 type pendingCall struct {
 	replies chan wire.Reply
 	credit  windowCredit
+	// appendSentAt is zero unless the call is an append or a fragment.
+	appendSentAt time.Time
 }
 
 func newConnection(socket net.Conn, closeSocket func()) *connection {
@@ -76,6 +79,9 @@ func (c *connection) getReplyDelay() time.Duration {
 func (c *connection) sendRequest(request *wire.Request, credit windowCredit) (<-chan wire.Reply, error) {
 	request.Checksum = crc32c.Checksum(request.Payload)
 	call := pendingCall{replies: make(chan wire.Reply, 1), credit: credit}
+	if request.Operation == wire.OperationAppend || request.Operation == wire.OperationFragment {
+		call.appendSentAt = time.Now()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed || len(c.queuedRequests) >= maxQueuedBytes {
@@ -128,6 +134,9 @@ func (c *connection) finishCallLocked(reply wire.Reply) {
 	if call, exists := c.calls[reply.ID]; exists {
 		delete(c.calls, reply.ID)
 		c.releaseCreditLocked(call.credit)
+		if reply.Code == wire.CodeOK && !call.appendSentAt.IsZero() {
+			c.appendDelay.recordReply(call.appendSentAt)
+		}
 		call.replies <- reply
 	}
 }

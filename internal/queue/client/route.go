@@ -80,7 +80,8 @@ func (c *Client) GetLeader(partition uint32) queue.Leader {
 		return queue.Leader{}
 	}
 	isResponsive := c.checkRoute(r)
-	return queue.Leader{Name: r.endpoints[r.getLeader()].name, Responsive: isResponsive, IsCutOff: !isResponsive && r.isCutOff()}
+	leader := r.endpoints[r.getLeader()]
+	return queue.Leader{Name: leader.name, Responsive: isResponsive, Delay: leader.estimateAppendDelay(), IsCutOff: !isResponsive && r.isCutOff()}
 }
 
 // checkRoute reports whether the believed leader is responsive, and starts probes if it is not.
