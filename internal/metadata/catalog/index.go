@@ -35,8 +35,7 @@ type Index struct {
 	pins         commitPins
 	// returnRevisions has the last swap at which soft-deleted rows of a stream became visible again. No commit has them, so no tail can pass it.
 	returnRevisions map[packmeta.Stream]int64
-	// replacements holds each stream's recent compactions of large files, in revision order.
-	replacements map[packmeta.Stream][]catalogclient.Replacement
+	epochs          tableEpochs
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
 	isReplayPending bool
 	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
@@ -53,7 +52,7 @@ func NewIndex() *Index {
 		changed: make(chan struct{}),
 
 		returnRevisions:   map[packmeta.Stream]int64{},
-		replacements:      map[packmeta.Stream][]catalogclient.Replacement{},
+		epochs:            newTableEpochs(0),
 		locationLists:     map[string][]string{},
 		quarantinedCounts: map[tenant.Ref]int{},
 	}
@@ -98,7 +97,7 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
-	x.returnRevisions = fresh.returnRevisions
+	x.returnRevisions, x.epochs = fresh.returnRevisions, newTableEpochs(scan.Snapshot)
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
@@ -109,10 +108,9 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 	defer x.mutex.Unlock()
 	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
 	edits, outputs := map[packmeta.Stream][]fileEdit{}, map[packmeta.Stream][]fileRef{}
-	mayRestore := false // The rows of a restored file are those of no live input.
+	snapshot := max(x.version.Snapshot, update.Snapshot)
 	for _, change := range update.Changes {
 		old, exists := x.getEntryLocked(change.Object)
-		mayRestore = mayRestore || old.SoftDeleted != nil
 		switch {
 		case exists:
 			x.changeEntryLocked(old, change, edits)
@@ -127,14 +125,18 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 			if change.RestoresSoftDeletedRows {
 				for _, segment := range entry.LiveSegments {
 					x.returnRevisions[segment.Stream()] = entry.Revision
+					x.epochs.advance(segment.Stream(), snapshot)
 				}
 			}
 		}
 	}
-	for stream, streamEdits := range edits {
-		if !mayRestore {
-			x.recordReplacementLocked(stream, outputs[stream], streamEdits)
+	for stream, streamOutputs := range outputs {
+		if edits[stream] == nil {
+			x.epochs.recordSwaps(stream, snapshot, streamOutputs, nil)
 		}
+	}
+	for stream, streamEdits := range edits {
+		x.epochs.recordSwaps(stream, snapshot, outputs[stream], streamEdits)
 		if files := x.streams[stream].applyEdits(streamEdits); files.count > 0 {
 			x.streams[stream] = files
 		} else {
@@ -142,7 +144,7 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 		}
 	}
 	x.setVersionLocked(catalogclient.Version{
-		Snapshot:     max(x.version.Snapshot, update.Snapshot),
+		Snapshot:     snapshot,
 		SwapRevision: max(x.version.SwapRevision, update.SwapRevision),
 	})
 }

@@ -140,5 +140,5 @@ func TestAfterSnapshotListsReplacedWriterFiles(t *testing.T) {
 	require.False(t, listing.IsIncomplete)
 
 	index.forgetCommits(6)
-	require.Equal(t, &catalogclient.Listing{Snapshot: 7, IsIncomplete: true, TotalFileCount: 1}, index.ListFiles(request))
+	require.Equal(t, &catalogclient.Listing{Snapshot: 7, IsIncomplete: true, TotalFileCount: 1, History: catalogclient.TableHistory{Epoch: 7}}, index.ListFiles(request))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -19,8 +20,11 @@ const (
 	snapshotReadTimeout = 3 * time.Second
 	// retryInterval paces attempts while the metastore is unavailable.
 	retryInterval = 250 * time.Millisecond
-	// commitHistory is the least time for which ListRequest.AfterSnapshot can name a writer's file, and half the most without a pin.
+	// commitHistory is the period at which commits are forgotten and pins age.
 	commitHistory = 45 * time.Second
+	// commitPeriodCount is the number of periods for which ListRequest.AfterSnapshot can name a writer's file without a pin. That
+	// covers the interval between a dashboard's checkpoints and the replacement of its query worker.
+	commitPeriodCount = 4
 )
 
 // Source is the part of the metastore that a [Replica] reads.
@@ -47,6 +51,8 @@ type Replica struct {
 	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
 	loaded       chan struct{}
 	hasStaleScan atomic.Bool
+	// fetchHistories, once Serve has set it, returns the table histories of another catalog, or nil.
+	fetchHistories atomic.Pointer[func(ctx context.Context, minSnapshot int64) *catalogclient.TableHistories]
 	// CompleteSnapshot is the oldest snapshot that is known to have every event that was visible before a restore.
 	completeSnapshot atomic.Int64
 	// readRequests has room for one signal that nextRead has a waiter.
@@ -79,6 +85,7 @@ func (r *Replica) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.serveReads(ctx) })
 	group.Go(func() { r.expireCommits(ctx) })
+	group.Go(func() { r.expireEpochs(ctx) })
 	for ctx.Err() == nil {
 		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
 			r.logger.Warn("entry watch ended; scanning again", "error", err)
@@ -109,7 +116,12 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	}
 	revision, snapshot := scan.Revision, scan.Snapshot
 	r.completeSnapshot.Store(completeSnapshot) // Before Reset, so that no listing takes the scan for complete.
+	var inherited *catalogclient.TableHistories
+	if fetch := r.fetchHistories.Load(); fetch != nil {
+		inherited = (*fetch)(ctx, snapshot)
+	}
 	r.Reset(scan)
+	r.inheritHistories(inherited)
 	r.logger.Info("loaded entries", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files, "elapsed", time.Since(start))
 	if !r.IsLoaded() {
 		close(r.loaded)
@@ -155,8 +167,8 @@ func (r *Replica) loadStaleScan(ctx context.Context) {
 func (r *Replica) HasSnapshot() bool { return r.hasStaleScan.Load() || r.IsLoaded() }
 
 func (r *Replica) expireCommits(ctx context.Context) {
-	for snapshot := int64(0); retry.Sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
-		r.forgetCommits(snapshot)
+	for snapshots := make([]int64, commitPeriodCount); retry.Sleep(ctx, commitHistory); snapshots = append(snapshots[1:], r.GetVersion().Snapshot) {
+		r.forgetCommits(snapshots[0])
 	}
 }
 

@@ -28,7 +28,7 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	defer x.mutex.RUnlock()
 	files := x.streams[stream]
 	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
-	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
+	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count, History: x.epochs.getHistory(stream, x.version.Snapshot)}
 	if request.AfterSnapshot > 0 {
 		header.IsIncomplete = request.AfterSnapshot < max(x.getCommitsFloorLocked(stream), x.returnRevisions[stream]) ||
 			clusterview.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
@@ -62,11 +62,10 @@ func (x *Index) recordCommitLocked(entry packmeta.Entry) {
 	}
 }
 
-// forgetCommits ends the availability of the writers' unpinned files up to snapshot to [ListRequest.AfterSnapshot], and that of replacements.
+// forgetCommits ends the availability of the writers' unpinned files up to snapshot to [ListRequest.AfterSnapshot].
 func (x *Index) forgetCommits(snapshot int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.forgetReplacementsLocked(snapshot)
 	x.pins.startPeriod(snapshot)
 	snapshot, pinnedFloors := max(snapshot, x.commitsFloor), map[packmeta.Stream]int64{}
 	for _, snapshots := range x.pins.periods {

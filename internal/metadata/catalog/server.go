@@ -67,9 +67,10 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 		replica.PinCommits(*pin)
 		return &struct{}{}, nil
 	})
-	catalogclient.ReplacementsProcedure.Handle(n.Mux, func(_ context.Context, request *catalogclient.ReplacementRequest) (*[]catalogclient.Replacement, error) {
-		return new(replica.ListReplacements(*request)), nil
-	})
+	catalogclient.HistoriesProcedure.Handle(n.Mux, replica.serveHistories)
+	replica.fetchHistories.Store(new(func(ctx context.Context, minSnapshot int64) *catalogclient.TableHistories {
+		return fetchHistories(ctx, n.RPC, getView(), n.Name, minSnapshot)
+	}))
 }
 
 func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
@@ -97,7 +98,7 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
 			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
 	}
-	if selected.header.IsIncomplete && selected.isReplayPending {
+	if selected.header.IsIncomplete && selected.isReplayPending && !request.AllowIncomplete {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
 	}
 	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {

@@ -15,9 +15,10 @@ const (
 //
 // Invariant: a request joins a batch only before its call starts, so its snapshot is as new as that of a call of its own.
 type batch struct {
-	requests  []ListRequest
-	isStarted bool
-	// paired is closed when the second request joins.
+	requests    []ListRequest
+	callerCount int
+	isStarted   bool
+	// paired is closed when the second caller joins.
 	paired chan struct{}
 	// listings and err are valid once done is closed.
 	done     chan struct{}
@@ -27,7 +28,9 @@ type batch struct {
 
 // getBatchKey returns the part of request that all requests of a batch have in common. A tenant thus waits only for itself.
 func getBatchKey(request ListRequest) ListRequest {
-	request.Table, request.Start, request.End = 0, 0, 0
+	if request.Table, request.Start, request.End = 0, 0, 0; request.AllowIncomplete {
+		request.AfterSnapshot = 0
+	}
 	return request
 }
 
@@ -35,31 +38,42 @@ func getBatchKey(request ListRequest) ListRequest {
 //
 // The panels of a dashboard arrive together. The first makes a call at once, and the others share the next one.
 func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, error) {
-	key := getBatchKey(request)
+	listings, err := c.ListAll(ctx, []ListRequest{request})
+	if err != nil {
+		return nil, err
+	}
+	return listings[0], nil
+}
+
+// ListAll is ListFiles for several requests in one call. The snapshots of the listings ascend.
+// REQUIRES: requests is not empty, and its elements differ only in Table, Start, End and, with AllowIncomplete, AfterSnapshot.
+func (c *Client) ListAll(ctx context.Context, requests []ListRequest) ([]*Listing, error) {
+	key := getBatchKey(requests[0])
 	c.batchMutex.Lock()
 	b := c.newestBatches[key]
-	if b == nil && !request.IsPaired {
+	if b == nil && !key.IsPaired {
 		// No other request can join this batch, so it needs no goroutine of its own.
-		b = &batch{requests: []ListRequest{request}, isStarted: true, done: make(chan struct{})}
+		b = &batch{requests: requests, isStarted: true, done: make(chan struct{})}
 		c.newestBatches[key] = b
 		c.batchMutex.Unlock()
 		c.runBatch(ctx, key, b, nil)
-		return b.waitForListing(ctx, 0)
+		return b.waitForListings(ctx, 0, len(requests))
 	}
-	if previous := b; b == nil || b.isStarted || len(b.requests) == maxBatchSize {
+	if previous := b; b == nil || b.isStarted || len(b.requests) >= maxBatchSize {
 		b = &batch{paired: make(chan struct{}), done: make(chan struct{})}
 		c.newestBatches[key] = b
 		go c.runBatch(context.WithoutCancel(ctx), key, b, previous)
 	}
 	index := len(b.requests)
-	if b.requests = append(b.requests, request); index == 1 {
+	b.requests = append(b.requests, requests...)
+	if b.callerCount++; b.callerCount == 2 {
 		close(b.paired)
 	}
 	c.batchMutex.Unlock()
-	return b.waitForListing(ctx, index)
+	return b.waitForListings(ctx, index, len(requests))
 }
 
-func (b *batch) waitForListing(ctx context.Context, index int) (*Listing, error) {
+func (b *batch) waitForListings(ctx context.Context, index, count int) ([]*Listing, error) {
 	select {
 	case <-ctx.Done():
 	case <-b.done:
@@ -70,7 +84,7 @@ func (b *batch) waitForListing(ctx context.Context, index int) (*Listing, error)
 	if b.err != nil {
 		return nil, b.err
 	}
-	return b.listings[index], nil
+	return b.listings[index : index+count : index+count], nil
 }
 
 func (c *Client) runBatch(ctx context.Context, key ListRequest, b, previous *batch) {

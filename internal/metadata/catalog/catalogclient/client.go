@@ -71,8 +71,9 @@ func (c *Client) rankCatalogs() []clusterview.Node {
 type listAttempt struct {
 	catalog string
 	// listings has one element per request. The first has the oldest snapshot, and all are stale or none.
-	listings []*Listing
-	err      error
+	listings         []*Listing
+	allowsIncomplete bool
+	err              error
 }
 
 // listOnBestCatalog asks another catalog as soon as one fails, answers stale or incomplete, or is slow.
@@ -86,7 +87,7 @@ func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) 
 	attempts := make(chan listAttempt, len(catalogs))
 	runAttempt := func(target clusterview.Node) {
 		listings, err := c.requestListings(ctx, target.URL, requests)
-		attempts <- listAttempt{target.Name, listings, err}
+		attempts <- listAttempt{target.Name, listings, requests[0].AllowIncomplete, err}
 	}
 	// The first attempt runs in this goroutine, which saves waking a thread. If it is slow, the timer's goroutine takes over.
 	getResult := sync.OnceValues(func() ([]*Listing, error) {
@@ -161,7 +162,7 @@ func (c *Client) requestListings(ctx context.Context, url string, requests []Lis
 
 // isComplete reports whether the attempt has every requested file. A restarted catalog lacks older commits that the others have.
 func (a listAttempt) isComplete() bool {
-	return a.err == nil && !slices.ContainsFunc(a.listings, func(listing *Listing) bool { return listing.IsIncomplete })
+	return a.err == nil && !slices.ContainsFunc(a.listings, func(listing *Listing) bool { return listing.IsIncomplete && !a.allowsIncomplete })
 }
 
 func (a listAttempt) isBetterThan(other listAttempt) bool {

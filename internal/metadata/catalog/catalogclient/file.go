@@ -61,8 +61,10 @@ type ListRequest struct {
 	// MinSnapshot is the oldest acceptable snapshot.
 	MinSnapshot int64
 	// AfterSnapshot, if positive, selects the files that writers committed after that snapshot, whether or not
-	// compaction has replaced them since. They hold exactly the rows that are new. They are known for at least 45 seconds.
+	// compaction has replaced them since. They hold exactly the rows that are new. They are known for at least 3 minutes.
 	AfterSnapshot int64
+	// AllowIncomplete accepts a listing with IsIncomplete from the first catalog that answers.
+	AllowIncomplete bool `cbor:",omitempty"`
 	// LagSnapshot, if not zero, is an older snapshot to which Listing.Lag refers.
 	LagSnapshot int64
 }
@@ -81,4 +83,5 @@ type Listing struct {
 	Files []File
 	// TotalFileCount counts the table's files at the snapshot, including those outside the time range.
 	TotalFileCount int
+	History        TableHistory
 }
