@@ -23,12 +23,12 @@ import (
 )
 
 const (
-	defaultMaxAttempts        = 30
-	defaultIngestTimeout      = 30 * time.Second
-	minBackoff                = 50 * time.Millisecond
-	maxBackoff                = 2 * time.Second
-	defaultMaxIdleConnections = 1024
-	maxErrorBodyBytes         = 64 << 10
+	defaultMaxAttempts   = 30
+	defaultIngestTimeout = 30 * time.Second
+	minBackoff           = 50 * time.Millisecond
+	maxBackoff           = 2 * time.Second
+	maxIdleConnections   = 1024
+	maxErrorBodyBytes    = 64 << 10
 	// maxTimeoutFactor bounds the doubling of a call's timeout.
 	maxTimeoutFactor = 4
 )
@@ -41,8 +41,6 @@ type Config struct {
 	Token string
 	// HTTPClient defaults to a client with a large connection pool.
 	HTTPClient *http.Client
-	// MaxConnections, unless it is 0, limits the connections of that pool to each gateway, and keeps all of them while idle.
-	MaxConnections int
 	// MaxAttempts limits the attempts of one call. 1 disables retries, and 0 means 30.
 	MaxAttempts int
 	// IngestTimeout limits the first attempt of Ingest, after which the next gateway is tried. 0 means 30 s. The timeout of a call doubles
@@ -70,8 +68,7 @@ func New(config Config) *Client {
 	if config.HTTPClient == nil {
 		config.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			MaxIdleConnsPerHost: cmp.Or(config.MaxConnections, defaultMaxIdleConnections),
-			MaxConnsPerHost:     config.MaxConnections,
+			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     time.Minute,
 			WriteBufferSize:     32 << 10,
 		}}

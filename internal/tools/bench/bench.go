@@ -24,6 +24,7 @@ type Config struct {
 	RequestEvents    int            `default:"250" help:"Events per request."`
 	Shape            workload.Shape `default:"reference" help:"Corpus: reference, shuffled-keys, wide-sparse, long-messages, mixed-types, unique-keys, kubernetes, journald or loki."`
 	Concurrency      int            `default:"2048" help:"Limit of ingest requests in flight."`
+	HTTP2Connections int            `name:"http2-connections" help:"Use HTTP/2, with this many connections to each gateway. Each noisy tenant has as many of its own. 0 uses HTTP/1.1."`
 	ResendFraction   float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
 	Failover         bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
@@ -46,8 +47,8 @@ type Config struct {
 // Validate returns an error for flags that contradict each other or are out of range.
 func (c *Config) Validate() error {
 	switch {
-	case min(c.Tenants, c.RequestEvents, c.Concurrency) < 1 || c.Rate < 0 || c.CheckConcurrency < 0:
-		return errors.New("--tenants, --request-events and --concurrency must be at least 1, and --rate and --check-concurrency at least 0")
+	case min(c.Tenants, c.RequestEvents, c.Concurrency) < 1 || c.Rate < 0 || min(c.CheckConcurrency, c.HTTP2Connections) < 0:
+		return errors.New("--tenants, --request-events and --concurrency must be at least 1, and --rate, --check-concurrency and --http2-connections at least 0")
 	case c.Retention != 0 && c.Retention <= minExpiryMargin:
 		return fmt.Errorf("--retention is %v: expected more than %v", c.Retention, minExpiryMargin)
 	case c.DriverIndex < 0 || c.DriverIndex >= c.DriverCount:

@@ -75,12 +75,12 @@ func NewDriver(config Config, target Target) *Driver {
 	return d
 }
 
-// newGatewayClients returns a client of each gateway, with connections of its own. It keeps every idle connection, as separate agents
-// do. A closed one holds its port for a minute, and a driver without free ports stalls in connect.
+// newGatewayClients returns a client of each gateway, with connections of its own.
 func (d *Driver) newGatewayClients(maxConnections int) (clients []*client.Client) {
 	for _, url := range d.gatewayURLs {
 		clients = append(clients, client.New(client.Config{
-			URLs: []string{url}, MaxAttempts: 1, MaxConnections: maxConnections, IngestTimeout: attemptTimeout, Monitor: d.monitor,
+			URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout, Monitor: d.monitor,
+			HTTPClient: newHTTPClient(maxConnections, d.config.HTTP2Connections),
 		}))
 	}
 	return clients
