@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/directload"
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
@@ -72,11 +73,11 @@ func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, ge
 	if err != nil {
 		return err
 	}
-	loader, err := newEntryLoader(ctx, store)
+	loader, err := directload.NewLoader(ctx, store)
 	if err != nil {
 		return err
 	}
-	defer loader.resign()
+	defer loader.Resign()
 	packs := make([]*packmeta.Pack, fileCount)
 	var uploads errgroup.Group
 	uploads.SetLimit(concurrency)
@@ -86,7 +87,7 @@ func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, ge
 			if err != nil {
 				return err
 			}
-			packs[index] = loader.newPack(packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Logs}, info)
+			packs[index] = loader.NewPack(packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Logs}, info)
 			packs[index].Locations, err = objects.Put(ctx, packs[index].Object, data)
 			return err
 		})
@@ -94,7 +95,7 @@ func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, ge
 	if err := uploads.Wait(); err != nil {
 		return err
 	}
-	return loader.addEntries(ctx, appendLinks(packs, c.Links))
+	return loader.AddEntries(ctx, appendLinks(packs, c.Links))
 }
 
 // newGenerator returns a generator of eventCount events per period, the first of which has age.
@@ -117,28 +118,18 @@ func (c *loadFilesCommand) generateFile(ctx context.Context) (data []byte, info 
 				body = generator.AppendEvents(body[:0], tenant.Logs, eventsPerInput)
 				count.Add(int64(bytes.Count(body, []byte(`"duration_ms":`))))
 				var err error
-				if inputs[inputIndex], err = encodeBody(&writer, body); err != nil {
+				if inputs[inputIndex], err = directload.EncodeBody(&writer, body); err != nil {
 					return err
 				}
 			}
-			data, info, err := mergeInputs(ctx, inputs)
-			parts[index] = newInput(data, info)
+			data, info, err := directload.MergeInputs(ctx, inputs)
+			parts[index] = directload.NewInput(data, info)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, info, 0, err
 	}
-	data, info, err = mergeInputs(ctx, parts)
+	data, info, err = directload.MergeInputs(ctx, parts)
 	return data, info, count.Load(), err
-}
-
-func newInput(data []byte, info segment.Info) segment.Input {
-	return segment.Input{Reader: segment.Bytes(data), Size: info.Size, FooterSize: info.FooterSize}
-}
-
-func mergeInputs(ctx context.Context, inputs []segment.Input) ([]byte, segment.Info, error) {
-	var output bytes.Buffer
-	result, err := new(segment.Merger).Merge(ctx, &output, inputs, segment.MergeOptions{})
-	return output.Bytes(), result.Output, err
 }

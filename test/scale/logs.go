@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/ingest/protocol"
-	jsonprotocol "github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/directload"
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
@@ -45,7 +43,7 @@ func (c *loadLogsCommand) Run(ctx context.Context) error {
 		if err := group.Wait(); err != nil {
 			return nil, segment.Info{}, err
 		}
-		return mergeInputs(ctx, parts)
+		return directload.MergeInputs(ctx, parts)
 	})
 }
 
@@ -55,21 +53,10 @@ func (c *loadLogsCommand) generateMillion(ctx context.Context, millionIndex int)
 	inputs := make([]segment.Input, blocksPerMillion)
 	for index := range inputs {
 		body = workload.NewLogBlockGenerator(c.Shape, c.Seed, millionIndex*blocksPerMillion+index).AppendEvents(body[:0], tenant.Logs, workload.LogBlockEventCount)
-		if inputs[index], err = encodeBody(&writer, body); err != nil {
+		if inputs[index], err = directload.EncodeBody(&writer, body); err != nil {
 			return segment.Input{}, err
 		}
 	}
-	data, info, err := mergeInputs(ctx, inputs)
-	return newInput(data, info), err
-}
-
-// encodeBody takes NDJSON through the parser and the writer's encoder.
-func encodeBody(writer *segment.Writer, body []byte) (segment.Input, error) {
-	decoded, err := jsonprotocol.Decode(body, protocol.Options{ReceiptTime: time.Now()})
-	if err != nil {
-		return segment.Input{}, err
-	}
-	defer decoded.Release()
-	data, info, err := writer.AppendSegment(nil, decoded.Batch)
-	return newInput(data, info), err
+	data, info, err := directload.MergeInputs(ctx, inputs)
+	return directload.NewInput(data, info), err
 }

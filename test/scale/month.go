@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/directload"
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
@@ -46,25 +47,25 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	loader, err := newEntryLoader(ctx, store)
+	loader, err := directload.NewLoader(ctx, store)
 	if err != nil {
 		return err
 	}
-	defer loader.resign()
+	defer loader.Resign()
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), zipfExponent, 1, uint64(c.Tenants-1))
 	var packs []*packmeta.Pack
 	largestFileCount := 0
 	for hour := range hoursPerMonth {
 		generator := newGenerator(c.Events, time.Duration(hoursPerMonth-hour)*time.Hour, time.Hour)
-		input, err := encodeBody(new(segment.Writer), generator.AppendEvents(nil, tenant.Logs, c.Events))
+		input, err := directload.EncodeBody(new(segment.Writer), generator.AppendEvents(nil, tenant.Logs, c.Events))
 		if err != nil {
 			return err
 		}
-		data, info, err := mergeInputs(ctx, []segment.Input{input})
+		data, info, err := directload.MergeInputs(ctx, []segment.Input{input})
 		if err != nil {
 			return err
 		}
-		original := loader.lease.NewObjectName()
+		original := loader.NewObjectName()
 		locations, err := objects.Put(ctx, original, data)
 		if err != nil {
 			return err
@@ -74,13 +75,13 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 			if rank == 0 && table == tenant.Logs {
 				largestFileCount++
 			}
-			pack := loader.newPack(packmeta.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
+			pack := loader.NewPack(packmeta.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
 			pack.Locations, packs = locations, append(packs, pack)
 			if err := os.Link(filepath.Join(c.BucketDirectory, original), filepath.Join(c.BucketDirectory, pack.Object)); err != nil {
 				return err
 			}
 		}
-		if err := loader.addEntries(ctx, packs); err != nil {
+		if err := loader.AddEntries(ctx, packs); err != nil {
 			return err
 		}
 		packs = packs[:0]

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
@@ -28,6 +30,11 @@ type Config struct {
 	ResendFraction   float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
 	Failover         bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
+	Windows          string         `default:"short" enum:"short,mixed" help:"Windows of the dashboards: short is 15 minutes. mixed is 15 minutes to 7 days, with the range in the request or in the SQL."`
+	AlignRanges      bool           `help:"Round the start of each window down to the dashboard's time bucket, as the web UI does."`
+	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It needs a development cluster with one object store, and restarts its catalogs."`
+	LateFraction     float64        `help:"Fraction of requests whose events are 1 s to 6 h old."`
+	ReplaceWorkersAt time.Duration  `help:"Kill every query worker of the development cluster after this time, so that empty ones replace them."`
 	FreshnessProbes  float64        `default:"2" help:"Requests per second that are polled until they are visible."`
 	Searches         float64        `help:"Searches per second for one old request, over a tenant's whole retention."`
 	Retention        time.Duration  `help:"retention of the tenants (default: the cluster's). Each request is then checked shortly before it expires."`
@@ -37,7 +44,7 @@ type Config struct {
 	QueryTimeout     time.Duration  `help:"query_timeout of the tenants (default: the cluster's). Replaced objects are kept for that long."`
 	CheckConcurrency int            `help:"Tenants that the final check queries at once (default: 64). Lower it if its queries reach their timeout."`
 	CheckDigests     bool           `help:"Check each table by sums over its events, and by request only if those differ. It is much faster with many drivers."`
-	ReportInterval   time.Duration  `help:"Also report each interval of this length, with --json."`
+	ReportInterval   time.Duration  `help:"Also report each interval of this length."`
 	Seed             uint64         `help:"Random seed (default: random)."`
 	DriverIndex      int            `help:"Index of this driver, from 0, when several run at once."`
 	DriverCount      int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
@@ -53,6 +60,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--retention is %v: expected more than %v", c.Retention, minExpiryMargin)
 	case c.DriverIndex < 0 || c.DriverIndex >= c.DriverCount:
 		return fmt.Errorf("--driver-index is %d: expected 0 to %d", c.DriverIndex, c.DriverCount-1)
+	case c.HistoryEvents > 0 && (c.Rate == 0 || c.DriverCount > 1 || c.Shape != workload.Reference):
+		return errors.New("--history-events needs a --rate, one driver and the reference shape")
+	case c.LateFraction > 0 && c.Retention != 0:
+		return errors.New("--late-fraction and --retention exclude each other, since the check before expiry selects requests by their times")
 	case c.DriverCount > 1 && c.StartAt == 0:
 		return errors.New("several drivers need --start-at")
 	}
@@ -67,19 +78,32 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 	if err != nil {
 		return nil, err
 	}
+	if config.HistoryEvents > 0 {
+		if err := d.loadHistory(ctx, target, tenants, progress); err != nil {
+			return nil, fmt.Errorf("load the history: %w", err)
+		}
+	}
 	time.Sleep(time.Until(time.Unix(config.StartAt, 0)))
-	cpuBefore, err := target.ReadCPU(ctx)
-	if err != nil {
+	cpu := cpuTimeline{target: target}
+	if err := cpu.addReading(ctx); err != nil {
 		return nil, err
 	}
 
 	fmt.Fprintf(progress, "sending for %v\n", config.Duration)
 	start := time.Now()
+	var observers errgroup.Group
+	observers.Go(func() error { return target.replaceWorkers(ctx, config.ReplaceWorkersAt) })
+	observers.Go(func() error { return cpu.readIntervals(ctx, start, config.ReportInterval, config.Duration) })
 	d.RunMainJob(ctx, tenants, start.Add(config.Duration))
+	if err := observers.Wait(); err != nil {
+		return nil, err
+	}
 	report := d.Summarize(tenants, start, start.Add(config.Duration))
 	report.SmallTenantIngest = d.Summarize(tenants[len(tenants)/2:], start, start.Add(config.Duration)).Ingest
 	for elapsed := config.ReportInterval; elapsed > 0 && elapsed <= config.Duration; elapsed += config.ReportInterval {
-		report.Intervals = append(report.Intervals, d.Summarize(tenants, start.Add(elapsed-config.ReportInterval), start.Add(elapsed)))
+		interval, index := d.Summarize(tenants, start.Add(elapsed-config.ReportInterval), start.Add(elapsed)), len(report.Intervals)
+		interval.CPUSeconds = subtractCPU(cpu.readings[index+1], cpu.readings[index])
+		report.Intervals = append(report.Intervals, interval)
 	}
 
 	if config.Compact {
@@ -88,14 +112,13 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 			return nil, fmt.Errorf("compact: %w", err)
 		}
 	}
-	cpuAfter, err := target.ReadCPU(ctx)
-	if err != nil {
+	if err := cpu.addReading(ctx); err != nil {
 		return nil, err
 	}
-	report.CPUSeconds, report.CrossZoneBytes = subtractCPU(cpuAfter, cpuBefore), subtractCrossZoneBytes(cpuAfter, cpuBefore)
+	report.CPUSeconds, report.CrossZoneBytes = cpu.sumIncreases(subtractCPU), cpu.sumIncreases(subtractCrossZoneBytes)
 
 	fmt.Fprintln(progress, "checking every request")
-	if config.DriverIndex == 0 {
+	if config.DriverIndex == 0 && config.HistoryEvents == 0 {
 		if report.StoredBytesPerEvent, err = d.MeasureStorage(ctx, tenants); err != nil {
 			return nil, err
 		}
@@ -106,6 +129,9 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 	}
 	if err := errors.Join(err, d.Verify(ctx, tenants)); err != nil {
 		d.addViolation("the check did not finish: %v", err)
+	}
+	if config.Windows == mixedWindows {
+		d.verifyDashboards(ctx, tenants)
 	}
 	report.Violations = d.ListViolations()
 	if config.PeerURL != "" {

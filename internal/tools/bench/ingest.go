@@ -23,6 +23,8 @@ const (
 	preparationTime = 50 * time.Millisecond
 	// retryTimeout is how long a request is retried before its outcome is left as it is.
 	retryTimeout = 2 * time.Minute
+	// The ages of late events are log-uniform between 1 s and maxLateness.
+	maxLateness = 6 * time.Hour
 )
 
 // IngestLoad is a stream of ingest requests with Poisson arrivals.
@@ -39,6 +41,8 @@ type IngestLoad struct {
 	Concurrency    int
 	ResendFraction float64
 	ProbeRate      float64
+	// LateFraction of the requests that are not from Pool have events that are up to maxLateness old.
+	LateFraction float64
 	// MaxRequests, if not 0, ends the load after that many requests.
 	MaxRequests int
 	// IsOverload abandons, at the end of the load, the requests that are overdue or throttled.
@@ -59,8 +63,24 @@ func (d *Driver) NewIngestLoad(tenants []*Tenant) IngestLoad {
 	return IngestLoad{
 		Tenants: tenants, GetRate: func(time.Duration) float64 { return c.Rate },
 		BodyFormat:  BodyFormat{RequestEvents: c.RequestEvents, Shape: c.Shape},
-		Concurrency: c.Concurrency, ResendFraction: c.ResendFraction, ProbeRate: c.FreshnessProbes,
+		Concurrency: c.Concurrency, ResendFraction: c.ResendFraction, ProbeRate: c.FreshnessProbes, LateFraction: c.LateFraction,
 	}
+}
+
+// computeShares returns each tenant's fraction of the traffic.
+func (l *IngestLoad) computeShares() []float64 {
+	shares, total, exponent := make([]float64, len(l.Tenants)), 0.0, zipfExponent
+	if l.IsUniform {
+		exponent = 0
+	}
+	for index := range shares {
+		shares[index] = math.Pow(float64(index+1), -exponent)
+		total += shares[index]
+	}
+	for index := range shares {
+		shares[index] /= total
+	}
+	return shares
 }
 
 type ingestRun struct {
@@ -81,12 +101,9 @@ func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) 
 	random, run := d.newRandom(), &ingestRun{Driver: d, IngestLoad: load, end: end}
 	factory, probes := newBodyFactory(load.BodyFormat, len(load.Tenants), random), rate.NewLimiter(rate.Limit(load.ProbeRate), 1)
 	cumulativeWeights := make([]float64, len(load.Tenants))
-	totalWeight, exponent := 0.0, zipfExponent
-	if load.IsUniform {
-		exponent = 0
-	}
-	for index := range cumulativeWeights {
-		totalWeight += math.Pow(float64(index+1), -exponent)
+	totalWeight, shares := 0.0, load.computeShares()
+	for index, share := range shares {
+		totalWeight += share
 		cumulativeWeights[index] = totalWeight
 	}
 
@@ -111,12 +128,16 @@ func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) 
 		}
 		request.scheduled, attempt.Table = getOffset(scheduled), request.Table
 		eventRate := load.GetRate(scheduled.Sub(start))
-		tenantRequestRate := eventRate / float64(load.RequestEvents) * math.Pow(float64(tenantIndex+1), -exponent) / totalWeight
+		tenantRequestRate := eventRate / float64(load.RequestEvents) * shares[tenantIndex]
+		firstEventTime := processStart.Add(request.scheduled)
+		if load.LateFraction > 0 && random.Float64() < load.LateFraction {
+			firstEventTime = firstEventTime.Add(-time.Duration(math.Pow(maxLateness.Seconds(), random.Float64()) * float64(time.Second)))
+		}
 		group.Go(func() {
 			t := load.Tenants[tenantIndex]
 			if attempt.Body == nil {
 				// It has no idempotency key, like a real agent's. The ledger records whether it identifies itself.
-				attempt.Body = factory.prepareBody(tenantIndex, &request, processStart.Add(request.scheduled))
+				attempt.Body = factory.prepareBody(tenantIndex, &request, firstEventTime)
 			}
 			run.send(ctx, t, &request, attempt, isResent, tenantRequestRate)
 			<-slots

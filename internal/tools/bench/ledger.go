@@ -99,6 +99,11 @@ type sample struct {
 	hasFailed          bool
 }
 
+// newSample returns the sample of an operation that has just ended with err.
+func newSample(scheduled time.Time, err error) sample {
+	return sample{scheduled: getOffset(scheduled), latency: time.Since(scheduled), hasFailed: err != nil}
+}
+
 var processStart = time.Now()
 
 func getOffset(t time.Time) time.Duration { return t.Sub(processStart) }
@@ -111,11 +116,13 @@ type Tenant struct {
 	throttleCount atomic.Int64
 	agents        agentState
 
-	mutex          sync.Mutex
-	requests       []Request
-	attempts       [][]attemptRecord // of each element of requests
-	panels, probes []sample
-	searches       []sample
+	mutex            sync.Mutex
+	requests         []Request
+	attempts         [][]attemptRecord // of each element of requests
+	panels           []panelSample
+	probes, searches []sample
+	// history holds the linked files of each table. It does not change once the load has started.
+	history map[tenant.Table][]historyLink
 }
 
 // ListRequests returns a copy of the tenant's ingest record.
@@ -142,23 +149,27 @@ func (t *Tenant) updateRequest(index int, request Request) {
 func (t *Tenant) addSample(samples *[]sample, scheduled time.Time, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	*samples = append(*samples, sample{scheduled: getOffset(scheduled), latency: time.Since(scheduled), hasFailed: err != nil})
+	*samples = append(*samples, newSample(scheduled, err))
 }
 
-// getBounds returns the range in which a measure over the events of table since
-// start must lie, if every request acknowledged before visibleBefore is visible.
-func (t *Tenant) getBounds(table tenant.Table, m measure, start, visibleBefore time.Time) (lower, upper int64) {
+// getBounds returns the range in which a measure over the events of table must lie, if their window starts between
+// earliestStart and latestStart, and every request acknowledged before visibleBefore is visible.
+func (t *Tenant) getBounds(table tenant.Table, m measure, earliestStart, latestStart, visibleBefore time.Time) (lower, upper int64) {
+	earliestNanos, latestNanos, visibleOffset := earliestStart.UnixNano(), latestStart.UnixNano(), getOffset(visibleBefore)
+	for _, link := range t.history[table] {
+		fileLower, fileUpper := link.file.getBounds(m, earliestNanos, latestNanos)
+		lower, upper = lower+int64(link.count)*fileLower, upper+int64(link.count)*fileUpper
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	startNanos, visibleOffset := start.UnixNano(), getOffset(visibleBefore)
 	for index := range t.requests {
 		r := &t.requests[index]
-		if r.Table != table || r.Outcome == Refused || r.maxTime < startNanos {
+		if r.Table != table || r.Outcome == Refused || r.maxTime < earliestNanos {
 			continue
 		}
 		_, maxCopyCount := t.getCopyBoundsLocked(index)
 		upper += maxCopyCount * r.measures[m]
-		if r.Outcome == Acknowledged && r.finished < visibleOffset && r.minTime >= startNanos {
+		if r.Outcome == Acknowledged && r.finished < visibleOffset && r.minTime >= latestNanos {
 			lower += r.measures[m]
 		}
 	}

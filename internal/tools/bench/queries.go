@@ -5,96 +5,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/platform/retry"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
-	refreshInterval = 10 * time.Second
-	dashboardRange  = 15 * time.Minute
-	panelTimeout    = 30 * time.Second
 	// promisedFreshness is the age after which an acknowledged event must be in every answer.
 	promisedFreshness = 30 * time.Second
-	// maxPanelsInFlight keeps the connections of panels that wait for a stalled cluster within the driver's file descriptors.
-	// Further panels wait in the driver, which counts toward their latency and their timeout.
-	maxPanelsInFlight = 8192
 	probeInterval     = 200 * time.Millisecond
 )
-
-// panel is a dashboard query. Its first column is a count, which adds up to measure over all rows.
-type panel struct {
-	table   tenant.Table
-	measure measure
-	sql     string // the text after the first column
-}
-
-var panels = []panel{
-	{tenant.Logs, eventCount, `, time_bucket(INTERVAL '1 minute', _time) AS minute, level FROM logs GROUP BY minute, level ORDER BY minute`},
-	{tenant.Logs, errorCount, `, service FROM logs WHERE level = 'error' GROUP BY service ORDER BY n DESC`},
-	{tenant.Logs, serverErrorCount, `, http.route FROM logs WHERE http.status >= 500 GROUP BY http.route ORDER BY n DESC`},
-	{tenant.Logs, routeCount, `, http.method, approx_quantile(duration_ms, 0.99) FROM logs WHERE http.route IS NOT NULL GROUP BY http.method`},
-	{tenant.Logs, timeoutCount, `, region FROM logs WHERE has_token(message, 'timeout') GROUP BY region`},
-	{tenant.Spans, eventCount, `, service, avg(duration_ms), max(duration_ms) FROM spans GROUP BY service`},
-	{tenant.Spans, serverErrorCount, `, time_bucket(INTERVAL '1 minute', _time) AS minute FROM spans WHERE http.status >= 500 GROUP BY minute`},
-	{tenant.Events, userCount, `, plan, approx_count_distinct(user_id) FROM events GROUP BY plan`},
-}
-
-// RunDashboards refreshes count dashboards until end. They are spread evenly over tenants, starting with the first.
-func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int, end time.Time) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	// In the order of the tenants, the largest dashboards would all refresh at once.
-	start, order := time.Now(), d.newRandom().Perm(count)
-	inFlight := semaphore.NewWeighted(maxPanelsInFlight)
-	for refresh := 0; count > 0; refresh++ {
-		scheduled := start.Add(time.Duration(refresh) * refreshInterval / time.Duration(count))
-		if !scheduled.Before(end) || !retry.Sleep(ctx, time.Until(scheduled)) {
-			return
-		}
-		dashboardIndex := order[refresh%count]*d.config.DriverCount + d.config.DriverIndex
-		t := tenants[dashboardIndex*len(tenants)/(count*d.config.DriverCount)]
-		for _, p := range panels {
-			group.Go(func() { t.addSample(&t.panels, scheduled, d.queryPanel(ctx, inFlight, t, p, scheduled)) })
-		}
-	}
-}
-
-func (d *Driver) queryPanel(ctx context.Context, inFlight *semaphore.Weighted, t *Tenant, p panel, scheduled time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, panelTimeout)
-	defer cancel()
-	if err := inFlight.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer inFlight.Release(1)
-	start := scheduled.Add(-min(dashboardRange, d.getMaxQueriedAge()))
-	request := api.QueryRequest{SQL: d.formatPanel(p)}
-	request.Start, request.AllowStale = &start, d.config.AllowStale
-	response, err := d.query(ctx, d.pickGateway(), t, request)
-	if err != nil {
-		return err
-	}
-	total := sumCounts(response)
-	lower, upper := t.getBounds(p.table, p.measure, start, scheduled.Add(-promisedFreshness))
-	if total > upper || total < lower && !d.config.AllowStale {
-		d.addViolation("tenant %s: %q counts %d events at snapshot %d: expected %d to %d", t.ID, request.SQL, total, response.Stats.Snapshot, lower, upper)
-	}
-	return nil
-}
-
-// formatPanel returns the statement of p, which counts only this driver's events.
-func (d *Driver) formatPanel(p panel) string {
-	count := "count(*)"
-	if d.config.DriverCount > 1 {
-		count += " FILTER (WHERE " + d.getOwnNumbers().formatPredicate() + ")"
-	}
-	return "SELECT " + count + " AS n" + p.sql
-}
 
 // sumCounts returns the sum of the first column.
 func sumCounts(response api.QueryResponse) (total int64) {

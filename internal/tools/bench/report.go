@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Distribution summarizes latencies in milliseconds. A failed operation counts with the time until its failure.
@@ -50,8 +52,9 @@ func (d Distribution) String() string {
 
 // Report describes the operations that were scheduled in one interval.
 type Report struct {
-	Seed               uint64 `json:"seed"`
-	AcknowledgedEvents int64  `json:"acknowledged_events"`
+	Seed               uint64  `json:"seed"`
+	Seconds            float64 `json:"seconds"`
+	AcknowledgedEvents int64   `json:"acknowledged_events"`
 	// EventsPerSecond counts the acknowledgements that arrived within the interval.
 	EventsPerSecond   float64 `json:"events_per_second"`
 	ThrottledAttempts int     `json:"throttled_attempts"`
@@ -68,6 +71,8 @@ type Report struct {
 	SmallTenantIngest Distribution `json:"small_tenant_ingest,omitzero"`
 	// Searches is that of --searches.
 	Searches Distribution `json:"searches,omitzero"`
+	// PanelGroups divides Panels by the length of the window, and again by the tenant's traffic.
+	PanelGroups map[string]*PanelGroup `json:"panel_groups,omitempty"`
 	// Peer is the report of another system under the same ingest load.
 	Peer *Report `json:"peer,omitempty"`
 	// Intervals are the consecutive parts of length --report-interval.
@@ -76,11 +81,13 @@ type Report struct {
 
 // Summarize reports on the operations of tenants between start and end.
 func (d *Driver) Summarize(tenants []*Tenant, start, end time.Time) *Report {
-	report := &Report{Seed: d.config.Seed}
+	report := &Report{Seed: d.config.Seed, Seconds: end.Sub(start).Seconds()}
 	from, to := getOffset(start), getOffset(end)
 	var requests, panelSamples, probes, searches []sample
+	groups := panelGroups{}
 	for _, t := range tenants {
 		t.mutex.Lock()
+		newEventCounts := map[tenant.Table]int64{}
 		for index := range t.requests {
 			r := &t.requests[index]
 			isAcknowledged := r.Outcome == Acknowledged
@@ -92,21 +99,32 @@ func (d *Driver) Summarize(tenants []*Tenant, start, end time.Time) *Report {
 			}
 			if isAcknowledged {
 				report.AcknowledgedEvents += r.GetEventCount()
+				newEventCounts[r.Table] += r.GetEventCount()
 			}
 			report.ThrottledAttempts += int(r.throttleCount)
 			report.FailedAttempts += int(r.failureCount)
 			requests = append(requests, sample{scheduled: r.scheduled, latency: r.finished - r.scheduled, hasFailed: !isAcknowledged})
 		}
-		panelSamples, probes, searches = append(panelSamples, t.panels...), append(probes, t.probes...), append(searches, t.searches...)
+		for _, s := range t.panels {
+			if s.scheduled >= from && s.scheduled < to {
+				panelSamples = append(panelSamples, s.sample)
+				groups.addSample(s, newEventCounts, to-from)
+			}
+		}
+		probes, searches = append(probes, t.probes...), append(searches, t.searches...)
 		t.mutex.Unlock()
 	}
 	report.Ingest, report.Panels, report.Freshness = newDistribution(requests, from, to), newDistribution(panelSamples, from, to), newDistribution(probes, from, to)
 	report.Searches = newDistribution(searches, from, to)
+	if d.config.Windows == mixedWindows {
+		report.PanelGroups = groups.finish(from, to)
+	}
 	return report
 }
 
 // Print writes the report as text.
 func (r *Report) Print(output io.Writer) {
+	r.printIntervals(output)
 	fmt.Fprintf(output, "throughput  %.0f events/s (%d acknowledged; %d attempts throttled, %d failed)\n",
 		r.EventsPerSecond, r.AcknowledgedEvents, r.ThrottledAttempts, r.FailedAttempts)
 	fmt.Fprintf(output, "ingest      %v\n", r.Ingest)
@@ -114,10 +132,13 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "  small     %v\n", r.SmallTenantIngest)
 	}
 	fmt.Fprintf(output, "freshness   %v\npanels      %v\n", r.Freshness, r.Panels)
+	printPanelGroups(output, r.PanelGroups)
 	if r.Searches.Count > 0 {
 		fmt.Fprintf(output, "searches    %v\n", r.Searches)
 	}
-	fmt.Fprintf(output, "storage     %.1f bytes/event\n", r.StoredBytesPerEvent)
+	if r.StoredBytesPerEvent > 0 {
+		fmt.Fprintf(output, "storage     %.1f bytes/event\n", r.StoredBytesPerEvent)
+	}
 	if len(r.CPUSeconds) > 0 {
 		for _, role := range slices.Sorted(maps.Keys(r.CPUSeconds)) {
 			perMillion := r.CPUSeconds[role] * 1e6 / float64(r.AcknowledgedEvents)

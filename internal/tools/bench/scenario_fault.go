@@ -46,6 +46,28 @@ func (t Target) signalNodes(names []string, signal syscall.Signal) (err error) {
 	return err
 }
 
+// listNodeNames returns the names of the nodes of role.
+func (t Target) listNodeNames(role string) (names []string) {
+	for _, n := range t.Nodes {
+		if n.Role == role {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// replaceWorkers kills every query worker after delay, unless that is 0. The supervisor starts new ones.
+func (t Target) replaceWorkers(ctx context.Context, delay time.Duration) error {
+	if delay == 0 || !retry.Sleep(ctx, delay) {
+		return nil
+	}
+	names := t.listNodeNames("query-worker")
+	if len(names) == 0 {
+		return errors.New("--replace-workers-at needs the development cluster in --data-dir")
+	}
+	return t.signalNodes(names, syscall.SIGKILL)
+}
+
 // injectFaults kills and freezes nodes once the noise is at its full rate. It resumes them even if ctx ends.
 func (s *scenarioRun) injectFaults(ctx context.Context) error {
 	if !s.hasFault() || !retry.Sleep(ctx, time.Until(s.noisyBlocks[0].start.Add(s.getRampTime()))) {

@@ -25,8 +25,14 @@ const (
 	limitPropagation = 5 * time.Second
 )
 
-// scanStatements have a count as their first column, like panels, and an exact answer.
-var scanStatements = []panel{
+// scanStatement has a count as its first column, like a panel, and an exact answer.
+type scanStatement struct {
+	table   tenant.Table
+	measure measure
+	sql     string // the text after the first column
+}
+
+var scanStatements = []scanStatement{
 	{tenant.Logs, timeoutCount, `, max(length(message)) FROM logs WHERE regexp_matches(message, '(?i)[:;] +[a-z]/[a-z] t.m[e]+o\w+$')`},
 	{tenant.Spans, eventCount, `, count(DISTINCT span_id), count(DISTINCT trace_id) FROM spans`},
 	{tenant.Logs, eventCount, `, time_bucket(INTERVAL '1 day', _time) AS day, service, max(duration_ms), min(message) FROM logs GROUP BY day, service ORDER BY day, service`},
@@ -113,14 +119,14 @@ func (s *scanner) runBlock(ctx context.Context, block period) {
 		group.Go(func() {
 			for index := first + s.config.DriverIndex; ctx.Err() == nil && time.Now().Before(block.end); index++ {
 				start := time.Now()
-				s.tenant.addSample(&s.tenant.panels, start, s.scanWithRetries(ctx, statements[index%len(statements)]))
+				s.tenant.addPanelSample(panelSample{sample: newSample(start, s.scanWithRetries(ctx, statements[index%len(statements)]))})
 			}
 		})
 	}
 }
 
 // scanWithRetries obeys Retry-After, as a client must.
-func (s *scanner) scanWithRetries(ctx context.Context, statement panel) error {
+func (s *scanner) scanWithRetries(ctx context.Context, statement scanStatement) error {
 	for deadline := time.Now().Add(retryTimeout); ; {
 		err := s.scan(ctx, statement)
 		reply, isReply := errors.AsType[*client.Error](err)
@@ -131,8 +137,8 @@ func (s *scanner) scanWithRetries(ctx context.Context, statement panel) error {
 	}
 }
 
-func (s *scanner) scan(ctx context.Context, statement panel) error {
-	request := api.QueryRequest{SQL: s.formatPanel(statement)}
+func (s *scanner) scan(ctx context.Context, statement scanStatement) error {
+	request := api.QueryRequest{SQL: s.formatCount() + statement.sql}
 	request.NoCache, request.NoReadCache, request.AllowStale = true, s.ColdScans, s.config.AllowStale
 	gateways := s.noisyGateways[s.tenant] // The reason is that of newNoisyLoad.
 	response, err := s.query(ctx, gateways[rand.IntN(len(gateways))], s.tenant, request)
@@ -140,7 +146,7 @@ func (s *scanner) scan(ctx context.Context, statement panel) error {
 		return err
 	}
 	if statement.measure < measureCount {
-		if expected, _ := s.tenant.getBounds(statement.table, statement.measure, time.Unix(0, 0), time.Now()); sumCounts(response) != expected {
+		if expected, _ := s.tenant.getBounds(statement.table, statement.measure, time.Unix(0, 0), time.Unix(0, 0), time.Now()); sumCounts(response) != expected {
 			s.addViolation("tenant %s: %q counts %d events: expected %d", s.tenant.ID, request.SQL, sumCounts(response), expected)
 		}
 	}

@@ -25,6 +25,8 @@ type Target struct {
 	// Nodes and Secret are needed only to measure CPU.
 	Nodes  []devcluster.Node
 	Secret string
+	// DataDirectory is empty unless the cluster is a development cluster.
+	DataDirectory string
 }
 
 // LoadTarget describes the development cluster in directory.
@@ -32,6 +34,7 @@ func LoadTarget(directory string) (target Target, err error) {
 	if target.Secret, target.AdminToken, err = devcluster.ReadSecrets(directory); err != nil {
 		return Target{}, err
 	}
+	target.DataDirectory = directory
 	target.Nodes, err = devcluster.ReadNodes(directory)
 	for _, n := range target.Nodes {
 		if n.Role == "gateway" {

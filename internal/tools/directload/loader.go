@@ -1,4 +1,4 @@
-package main
+package directload
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 
 const entriesPerSwap = 1000
 
-// entryLoader acts as the controller, since only the controller may add a file that no queue record covers.
-type entryLoader struct {
+// Loader acts as the controller, since only the controller may add a file that no queue record covers.
+type Loader struct {
 	store *metastore.Client
 	lease *metastore.UploadLease
 	// leadership is nil until the first entries are added, so that several loaders can upload at once.
@@ -21,20 +21,25 @@ type entryLoader struct {
 	swapRevision int64
 }
 
-func newEntryLoader(ctx context.Context, store *metastore.Client) (*entryLoader, error) {
+// NewLoader acquires the upload lease of the objects.
+func NewLoader(ctx context.Context, store *metastore.Client) (*Loader, error) {
 	lease, err := store.NewUploadLeases(ctx).Acquire(ctx)
-	return &entryLoader{store: store, lease: lease}, err
+	return &Loader{store: store, lease: lease}, err
 }
 
-// newPack returns a final pack of one file, without locations. Its retention starts now.
-func (l *entryLoader) newPack(stream packmeta.Stream, info segment.Info) *packmeta.Pack {
+// NewObjectName returns a name under the loader's lease.
+func (l *Loader) NewObjectName() string { return l.lease.NewObjectName() }
+
+// NewPack returns a final pack of one file, without locations. Its retention starts now.
+func (l *Loader) NewPack(stream packmeta.Stream, info segment.Info) *packmeta.Pack {
 	return &packmeta.Pack{Object: l.lease.NewObjectName(), Size: info.Size, Tier: packmeta.TierFinal, Segments: []packmeta.Segment{{
 		Tenant: stream.Tenant, Table: stream.Table, Size: info.Size, FooterSize: info.FooterSize, Checksum: info.Checksum, RowCount: info.RowCount,
 		MinTime: info.MinTime, MaxTime: info.MaxTime, OldestRevision: l.lease.ID, NewestRevision: l.lease.ID,
 	}}}
 }
 
-func (l *entryLoader) addEntries(ctx context.Context, packs []*packmeta.Pack) (err error) {
+// AddEntries waits until it is elected, and commits packs.
+func (l *Loader) AddEntries(ctx context.Context, packs []*packmeta.Pack) (err error) {
 	if l.leadership == nil {
 		if l.leadership, err = l.store.Campaign(ctx, fmt.Sprint("loader-", l.lease.ID)); err != nil {
 			return err
@@ -53,7 +58,8 @@ func (l *entryLoader) addEntries(ctx context.Context, packs []*packmeta.Pack) (e
 	return nil
 }
 
-func (l *entryLoader) resign() {
+// Resign lets a catalog become the controller.
+func (l *Loader) Resign() {
 	if l.leadership != nil {
 		l.leadership.Resign()
 	}

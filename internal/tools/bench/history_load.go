@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
+	"github.com/zorvane/zorvane/internal/tools/directload"
+	"github.com/zorvane/zorvane/internal/tools/workload"
+)
+
+const (
+	eventsPerHistoryBatch = 8192
+	// maxEventDelay is the most, in intervals between events, by which the generator delays an event.
+	maxEventDelay = 3
+	// The bucket and the region are those of a development cluster.
+	developmentBucket, developmentRegion = "zorvane", "us-east-1"
+)
+
+// historyLoader uploads the files of a history, and links them in the bucket's directory.
+type historyLoader struct {
+	store           *metastore.Client
+	entries         *directload.Loader
+	objects         *objstore.Store
+	bucketDirectory string
+	owners          map[*Tenant]tenant.Ref
+
+	mutex sync.Mutex
+	packs []*packmeta.Pack
+}
+
+// loadHistory fills the window of each dashboard at its tenant's rate.
+func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tenant, progress io.Writer) error {
+	loader, err := newHistoryLoader(ctx, target)
+	if err != nil {
+		return err
+	}
+	defer loader.store.Close()
+	windows, rates, load := map[*Tenant]time.Duration{}, map[*Tenant]float64{}, d.NewIngestLoad(tenants)
+	for index, share := range load.computeShares() {
+		rates[tenants[index]] = share * d.config.Rate
+	}
+	for _, board := range d.listDashboards(tenants, d.config.Dashboards) {
+		owner, err := loader.store.GetTenant(ctx, board.tenant.ID)
+		if err != nil {
+			return err
+		}
+		windows[board.tenant], loader.owners[board.tenant] = max(windows[board.tenant], board.window), owner.Ref()
+	}
+	// The load starts when the history ends, unless its generation takes longer.
+	end := time.Now().Add(time.Minute).Truncate(time.Minute)
+	files := planHistory(windows, rates, end, d.config.HistoryEvents)
+	fmt.Fprintf(progress, "generating %d files of history\n", len(files))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, file := range files {
+		group.Go(func() error { return loader.addFile(groupCtx, file, d.config.Seed+uint64(index)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var eventCount int64
+	for _, pack := range loader.packs {
+		eventCount += pack.Segments[0].RowCount
+	}
+	fmt.Fprintf(progress, "committing %d links with %d events\n", len(loader.packs), eventCount)
+	// The loader must be the controller. The supervisor restarts the catalogs, which then load the entries.
+	catalogs := target.listNodeNames("catalog")
+	if err = target.signalNodes(catalogs, syscall.SIGSTOP); err == nil {
+		err = loader.entries.AddEntries(ctx, loader.packs)
+	}
+	loader.entries.Resign()
+	if err := errors.Join(err, target.signalNodes(catalogs, syscall.SIGKILL)); err != nil {
+		return err
+	}
+	// The client retries until a catalog answers.
+	_, err = d.admin.WithToken(tenants[0].Key).Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs"})
+	time.Sleep(time.Until(end))
+	return err
+}
+
+func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error) {
+	stores := slices.DeleteFunc(slices.Clone(target.Nodes), func(n devcluster.Node) bool { return n.Role != "object-store" })
+	if target.DataDirectory == "" || len(stores) != 1 {
+		return nil, fmt.Errorf("the cluster has %d local object stores: expected a development cluster with --object-stores 1", len(stores))
+	}
+	endpoints, endpointsErr := devcluster.LoadEndpoints(target.DataDirectory)
+	credentials, credentialsErr := rpc.NewCredentials(target.Secret)
+	if err := errors.Join(endpointsErr, credentialsErr); err != nil {
+		return nil, err
+	}
+	flags := objstore.Flags{Endpoints: endpoints.Objects}
+	flags.Bucket, flags.Region, flags.Copies = developmentBucket, developmentRegion, 1
+	objects, err := flags.Open(credentials)
+	if err != nil {
+		return nil, err
+	}
+	store, err := metastore.NewClient(endpoints.Metastore, credentials.ClientTLSConfig(), slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	entries, err := directload.NewLoader(ctx, store)
+	if err != nil {
+		store.Close()
+		return nil, err
+	}
+	return &historyLoader{
+		store: store, entries: entries, objects: objects, bucketDirectory: filepath.Join(stores[0].DataDir, "objects", developmentBucket), owners: map[*Tenant]tenant.Ref{},
+	}, nil
+}
+
+// addFile generates and uploads file, and adds a pack for each of its links.
+func (l *historyLoader) addFile(ctx context.Context, file *historyFile, seed uint64) error {
+	data, info, err := file.generate(ctx, seed)
+	if err != nil {
+		return err
+	}
+	original := l.entries.NewObjectName()
+	locations, err := l.objects.Put(ctx, original, data)
+	if err != nil {
+		return err
+	}
+	var packs []*packmeta.Pack
+	for t, linkCount := range file.linkCounts {
+		for range linkCount {
+			pack := l.entries.NewPack(packmeta.Stream{Tenant: l.owners[t], Table: file.table}, info)
+			pack.Locations, packs = locations, append(packs, pack)
+			if err := os.Link(filepath.Join(l.bucketDirectory, original), filepath.Join(l.bucketDirectory, pack.Object)); err != nil {
+				return err
+			}
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.packs = append(l.packs, packs...)
+	return nil
+}
+
+// generate encodes the file's events, and records their measures.
+func (f *historyFile) generate(ctx context.Context, seed uint64) ([]byte, segment.Info, error) {
+	eventCount := f.getEventCount()
+	interval := f.length / time.Duration(eventCount+maxEventDelay+1)
+	generator := workload.NewGenerator(workload.Config{Seed: seed, EventsPerSecond: 1 / interval.Seconds(), Start: time.Unix(0, f.start)})
+	var (
+		writer segment.Writer
+		body   []byte
+		inputs []segment.Input
+	)
+	for index := 0; index < eventCount; index += eventsPerHistoryBatch {
+		count := min(eventsPerHistoryBatch, eventCount-index)
+		body = generator.AppendEvents(body[:0], f.table, count)
+		batch := Request{
+			minTime: f.start + int64(index-1)*int64(interval), maxTime: f.start + int64(index+count+maxEventDelay)*int64(interval), measures: measureBody(body, count),
+		}
+		for m, value := range batch.measures {
+			f.measures[m] += value
+		}
+		input, err := directload.EncodeBody(&writer, body)
+		if err != nil {
+			return nil, segment.Info{}, err
+		}
+		f.batches, inputs = append(f.batches, batch), append(inputs, input)
+	}
+	return directload.MergeInputs(ctx, inputs)
+}
