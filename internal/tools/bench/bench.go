@@ -8,12 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
@@ -32,9 +29,10 @@ type Config struct {
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
 	Windows          string         `default:"short" enum:"short,mixed" help:"Windows of the dashboards: short is 15 minutes. mixed is 15 minutes to 7 days, with the range in the request or in the SQL."`
 	AlignRanges      bool           `help:"Round the start of each window down to the dashboard's time bucket, as the web UI does."`
-	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It needs a development cluster with one object store, and restarts its catalogs."`
+	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It restarts the catalogs."`
 	LateFraction     float64        `help:"Fraction of requests whose events are 1 s to 6 h old."`
 	ReplaceWorkersAt time.Duration  `help:"Kill every query worker of the development cluster after this time, so that empty ones replace them."`
+	Disturbances     time.Duration  `help:"After --duration, judge the gates in periods of this length: calm; a spike, scans and failing writers at once; new query workers; a paused zone, if there are several; and no metastore quorum. It needs --history-events."`
 	FreshnessProbes  float64        `default:"2" help:"Requests per second that are polled until they are visible."`
 	Searches         float64        `help:"Searches per second for one old request, over a tenant's whole retention."`
 	Retention        time.Duration  `help:"retention of the tenants (default: the cluster's). Each request is then checked shortly before it expires."`
@@ -62,82 +60,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--driver-index is %d: expected 0 to %d", c.DriverIndex, c.DriverCount-1)
 	case c.HistoryEvents > 0 && (c.Rate == 0 || c.DriverCount > 1 || c.Shape != workload.Reference):
 		return errors.New("--history-events needs a --rate, one driver and the reference shape")
+	case c.Disturbances > 0 && (c.HistoryEvents == 0 || c.Disturbances < judgedInterval):
+		return fmt.Errorf("--disturbances needs --history-events, and at least %v", judgedInterval)
 	case c.LateFraction > 0 && c.Retention != 0:
 		return errors.New("--late-fraction and --retention exclude each other, since the check before expiry selects requests by their times")
 	case c.DriverCount > 1 && c.StartAt == 0:
 		return errors.New("several drivers need --start-at")
 	}
 	return nil
-}
-
-// Run runs the main job and returns its report. Wrong answers are in the report, not in the error.
-func Run(ctx context.Context, config Config, target Target, progress io.Writer) (*Report, error) {
-	d := NewDriver(config, target)
-	fmt.Fprintf(progress, "seed %d: creating %d tenants\n", d.config.Seed, config.Tenants)
-	tenants, err := d.CreateTenants(ctx, "t", config.Tenants, nil)
-	if err != nil {
-		return nil, err
-	}
-	if config.HistoryEvents > 0 {
-		if err := d.loadHistory(ctx, target, tenants, progress); err != nil {
-			return nil, fmt.Errorf("load the history: %w", err)
-		}
-	}
-	time.Sleep(time.Until(time.Unix(config.StartAt, 0)))
-	cpu := cpuTimeline{target: target}
-	if err := cpu.addReading(ctx); err != nil {
-		return nil, err
-	}
-
-	fmt.Fprintf(progress, "sending for %v\n", config.Duration)
-	start := time.Now()
-	var observers errgroup.Group
-	observers.Go(func() error { return target.replaceWorkers(ctx, config.ReplaceWorkersAt) })
-	observers.Go(func() error { return cpu.readIntervals(ctx, start, config.ReportInterval, config.Duration) })
-	d.RunMainJob(ctx, tenants, start.Add(config.Duration))
-	if err := observers.Wait(); err != nil {
-		return nil, err
-	}
-	report := d.Summarize(tenants, start, start.Add(config.Duration))
-	report.SmallTenantIngest = d.Summarize(tenants[len(tenants)/2:], start, start.Add(config.Duration)).Ingest
-	for elapsed := config.ReportInterval; elapsed > 0 && elapsed <= config.Duration; elapsed += config.ReportInterval {
-		interval, index := d.Summarize(tenants, start.Add(elapsed-config.ReportInterval), start.Add(elapsed)), len(report.Intervals)
-		interval.CPUSeconds = subtractCPU(cpu.readings[index+1], cpu.readings[index])
-		report.Intervals = append(report.Intervals, interval)
-	}
-
-	if config.Compact {
-		fmt.Fprintln(progress, "compacting")
-		if err := d.admin.Compact(ctx); err != nil {
-			return nil, fmt.Errorf("compact: %w", err)
-		}
-	}
-	if err := cpu.addReading(ctx); err != nil {
-		return nil, err
-	}
-	report.CPUSeconds, report.CrossZoneBytes = cpu.sumIncreases(subtractCPU), cpu.sumIncreases(subtractCrossZoneBytes)
-
-	fmt.Fprintln(progress, "checking every request")
-	if config.DriverIndex == 0 && config.HistoryEvents == 0 {
-		if report.StoredBytesPerEvent, err = d.MeasureStorage(ctx, tenants); err != nil {
-			return nil, err
-		}
-	}
-	if config.CheckDigests {
-		tenants, err = d.listMismatchedTenants(ctx, tenants)
-		fmt.Fprintf(progress, "the digests of %d tenants differ\n", len(tenants))
-	}
-	if err := errors.Join(err, d.Verify(ctx, tenants)); err != nil {
-		d.addViolation("the check did not finish: %v", err)
-	}
-	if config.Windows == mixedWindows {
-		d.verifyDashboards(ctx, tenants)
-	}
-	report.Violations = d.ListViolations()
-	if config.PeerURL != "" {
-		report.Peer, err = runPeer(ctx, d.config, progress)
-	}
-	return report, err
 }
 
 // RunMainJob runs the configured ingest, dashboards and searches on tenants until end, and waits for their last replies.

@@ -154,7 +154,7 @@ func (d *Driver) queryPanel(ctx context.Context, board dashboard, p panel, end, 
 	}
 	total := sumCounts(response)
 	lower, upper := board.tenant.getBounds(p.table, p.measure, start, latestStart, visibleBefore)
-	if total > upper || total < lower && !d.config.AllowStale {
+	if total > upper || total < lower && !request.AllowStale {
 		d.addViolation("tenant %s: %q counts %d events at snapshot %d: expected %d to %d", board.tenant.ID, request.SQL, total, response.Stats.Snapshot, lower, upper)
 	}
 	return response.Stats, nil
@@ -170,7 +170,7 @@ func (d *Driver) formatCount() string {
 
 func (d *Driver) newPanelRequest(board dashboard, p panel, start, end time.Time) api.QueryRequest {
 	request := api.QueryRequest{SQL: d.formatCount()}
-	request.AllowStale = d.config.AllowStale
+	request.AllowStale = d.isStaleAllowed(end)
 	var conditions []string
 	if p.condition != "" {
 		conditions = append(conditions, p.condition)

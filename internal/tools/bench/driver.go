@@ -50,6 +50,8 @@ type Driver struct {
 	newestSnapshot atomic.Int64
 	// lastVerifiedNumber is the highest request number that verifyBeforeExpiry has checked.
 	lastVerifiedNumber atomic.Int64
+	// quorumLoss is nil, or the period in which the driver keeps the metastore from a quorum.
+	quorumLoss atomic.Pointer[period]
 	// runningProbes is a set of *Request.
 	runningProbes sync.Map
 
@@ -151,6 +153,13 @@ func (d *Driver) query(ctx context.Context, c *client.Client, t *Tenant, request
 		newest = d.newestSnapshot.Load()
 	}
 	return response, nil
+}
+
+// isStaleAllowed reports whether a query that is scheduled at that time may use a stale snapshot. That includes the promised
+// freshness after the quorum's return, in which the events of the outage become visible.
+func (d *Driver) isStaleAllowed(scheduled time.Time) bool {
+	loss := d.quorumLoss.Load()
+	return d.config.AllowStale || loss != nil && scheduled.Before(loss.end.Add(promisedFreshness))
 }
 
 func (d *Driver) pickGateway() *client.Client {

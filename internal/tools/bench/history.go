@@ -36,6 +36,9 @@ type historyFile struct {
 	// batches is in the order of time. Only the times and the measures are set.
 	batches  []Request
 	measures [measureCount]int64
+	// traceID is empty, or occurs in traceEventCount of the file's events and in no other file.
+	traceID         string
+	traceEventCount int
 }
 
 type historyLink struct {

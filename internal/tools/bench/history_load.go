@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -32,24 +32,24 @@ const (
 	eventsPerHistoryBatch = 8192
 	// maxEventDelay is the most, in intervals between events, by which the generator delays an event.
 	maxEventDelay = 3
-	// The bucket and the region are those of a development cluster.
-	developmentBucket, developmentRegion = "zorvane", "us-east-1"
+	// These are the settings of a development cluster.
+	developmentBucket, developmentRegion, developmentCopyCount = "zorvane", "us-east-1", 2
 )
 
-// historyLoader uploads the files of a history, and links them in the bucket's directory.
+// historyLoader uploads the files of a history, and links them in the object stores' directories.
 type historyLoader struct {
-	store           *metastore.Client
-	entries         *directload.Loader
-	objects         *objstore.Store
-	bucketDirectory string
-	owners          map[*Tenant]tenant.Ref
+	store   *metastore.Client
+	entries *directload.Loader
+	objects *objstore.Store
+	target  Target
+	owners  map[*Tenant]tenant.Ref
 
 	mutex sync.Mutex
 	packs []*packmeta.Pack
 }
 
-// loadHistory fills the window of each dashboard at its tenant's rate.
-func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tenant, progress io.Writer) error {
+// loadHistory fills the window of each dashboard at its tenant's rate, and the archive unless that is nil.
+func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tenant, a *archive, progress io.Writer) error {
 	loader, err := newHistoryLoader(ctx, target)
 	if err != nil {
 		return err
@@ -60,11 +60,17 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 		rates[tenants[index]] = share * d.config.Rate
 	}
 	for _, board := range d.listDashboards(tenants, d.config.Dashboards) {
-		owner, err := loader.store.GetTenant(ctx, board.tenant.ID)
+		windows[board.tenant] = max(windows[board.tenant], board.window)
+	}
+	if a != nil {
+		windows[a.tenant], rates[a.tenant] = archiveWindow, a.getRate()
+	}
+	for t := range windows {
+		owner, err := loader.store.GetTenant(ctx, t.ID)
 		if err != nil {
 			return err
 		}
-		windows[board.tenant], loader.owners[board.tenant] = max(windows[board.tenant], board.window), owner.Ref()
+		loader.owners[t] = owner.Ref()
 	}
 	// The load starts when the history ends, unless its generation takes longer.
 	end := time.Now().Add(time.Minute).Truncate(time.Minute)
@@ -99,17 +105,13 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 }
 
 func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error) {
-	stores := slices.DeleteFunc(slices.Clone(target.Nodes), func(n devcluster.Node) bool { return n.Role != "object-store" })
-	if target.DataDirectory == "" || len(stores) != 1 {
-		return nil, fmt.Errorf("the cluster has %d local object stores: expected a development cluster with --object-stores 1", len(stores))
-	}
 	endpoints, endpointsErr := devcluster.LoadEndpoints(target.DataDirectory)
 	credentials, credentialsErr := rpc.NewCredentials(target.Secret)
 	if err := errors.Join(endpointsErr, credentialsErr); err != nil {
 		return nil, err
 	}
 	flags := objstore.Flags{Endpoints: endpoints.Objects}
-	flags.Bucket, flags.Region, flags.Copies = developmentBucket, developmentRegion, 1
+	flags.Bucket, flags.Region, flags.Copies = developmentBucket, developmentRegion, developmentCopyCount
 	objects, err := flags.Open(credentials)
 	if err != nil {
 		return nil, err
@@ -124,7 +126,7 @@ func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error
 		return nil, err
 	}
 	return &historyLoader{
-		store: store, entries: entries, objects: objects, bucketDirectory: filepath.Join(stores[0].DataDir, "objects", developmentBucket), owners: map[*Tenant]tenant.Ref{},
+		store: store, entries: entries, objects: objects, target: target, owners: map[*Tenant]tenant.Ref{},
 	}, nil
 }
 
@@ -144,7 +146,7 @@ func (l *historyLoader) addFile(ctx context.Context, file *historyFile, seed uin
 		for range linkCount {
 			pack := l.entries.NewPack(packmeta.Stream{Tenant: l.owners[t], Table: file.table}, info)
 			pack.Locations, packs = locations, append(packs, pack)
-			if err := os.Link(filepath.Join(l.bucketDirectory, original), filepath.Join(l.bucketDirectory, pack.Object)); err != nil {
+			if err := l.linkObject(original, pack); err != nil {
 				return err
 			}
 		}
@@ -152,6 +154,20 @@ func (l *historyLoader) addFile(ctx context.Context, file *historyFile, seed uin
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.packs = append(l.packs, packs...)
+	return nil
+}
+
+func (l *historyLoader) linkObject(original string, pack *packmeta.Pack) error {
+	for _, location := range pack.Locations {
+		store, err := l.target.findLocalNode(location)
+		if err != nil {
+			return err
+		}
+		bucketDirectory := filepath.Join(store.DataDir, "objects", developmentBucket)
+		if err := os.Link(filepath.Join(bucketDirectory, original), filepath.Join(bucketDirectory, pack.Object)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -173,6 +189,10 @@ func (f *historyFile) generate(ctx context.Context, seed uint64) ([]byte, segmen
 		}
 		for m, value := range batch.measures {
 			f.measures[m] += value
+		}
+		if _, rest, isFound := bytes.Cut(body[len(body)/2:], []byte(`"trace_id":"`)); isFound && f.traceID == "" {
+			id, _, _ := bytes.Cut(rest, []byte(`"`))
+			f.traceID, f.traceEventCount = string(id), bytes.Count(body, id)
 		}
 		input, err := directload.EncodeBody(&writer, body)
 		if err != nil {

@@ -132,6 +132,17 @@ func (t *Tenant) ListRequests() []Request {
 	return slices.Clone(t.requests)
 }
 
+// computeFirstTryPercentage returns the share of the requests that were acknowledged at their first attempt.
+func (t *Tenant) computeFirstTryPercentage() float64 {
+	firstTryCount, requests := 0, t.ListRequests()
+	for _, r := range requests {
+		if r.Outcome == Acknowledged && r.throttleCount+r.failureCount == 0 {
+			firstTryCount++
+		}
+	}
+	return 100 * float64(firstTryCount) / float64(max(len(requests), 1))
+}
+
 // addRequest must be called before the request is sent. It returns the index for updateRequest.
 func (t *Tenant) addRequest(request Request) int {
 	t.mutex.Lock()

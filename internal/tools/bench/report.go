@@ -73,6 +73,8 @@ type Report struct {
 	Searches Distribution `json:"searches,omitzero"`
 	// PanelGroups divides Panels by the length of the window, and again by the tenant's traffic.
 	PanelGroups map[string]*PanelGroup `json:"panel_groups,omitempty"`
+	// Checks judges the periods of --disturbances.
+	Checks []Check `json:"checks,omitempty"`
 	// Peer is the report of another system under the same ingest load.
 	Peer *Report `json:"peer,omitempty"`
 	// Intervals are the consecutive parts of length --report-interval.
@@ -150,6 +152,7 @@ func (r *Report) Print(output io.Writer) {
 	if r.Peer != nil {
 		r.printPeer(output)
 	}
+	printChecks(output, r.Checks)
 	printViolations(output, r.Violations)
 }
 

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -331,3 +332,11 @@ func (s *scenarioRun) runBlocks(ctx context.Context) (*observations, error) {
 }
 
 func (s *scenarioRun) hasFault() bool { return len(s.Kill)+len(s.Freeze) > 0 }
+
+// injectFaults kills and freezes nodes once the noise is at its full rate.
+func (s *scenarioRun) injectFaults(ctx context.Context) error {
+	if !s.hasFault() || !retry.Sleep(ctx, time.Until(s.noisyBlocks[0].start.Add(s.getRampTime()))) {
+		return nil
+	}
+	return errors.Join(s.target.signalNodes(s.Kill, syscall.SIGKILL), s.target.pauseNodes(ctx, s.Freeze, s.noisyBlocks[0].end))
+}

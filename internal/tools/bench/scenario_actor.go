@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	spikeGrowth = 150
+	spikeGrowth, minSpikeFirstTryPercentage = 150, 95
 	// shareTolerance applies to quotas and to weights.
 	shareTolerance = 0.1
 	// In the scenario many-scans, each of manyScannerCount tenants keeps scansPerTenant queries in flight.
@@ -137,15 +137,9 @@ func (p *spike) check(context.Context) (checks []Check) {
 	case p.CalmRate+p.rate > p.PeakRate:
 		return []Check{p.checkGoodput(minGoodputPercentage).markAsGate()}
 	}
-	firstTryCount, requests := 0, p.tenant.ListRequests()
-	for _, r := range requests {
-		if r.Outcome == Acknowledged && r.throttleCount+r.failureCount == 0 {
-			firstTryCount++
-		}
-	}
 	noisy := p.summarizeBlocks(tenants, p.noisyBlocks)
 	checks = append(checks,
-		newMinCheck("spike accepted at first try, %", 100*float64(firstTryCount)/float64(max(len(requests), 1)), 95).markAsGate(),
+		newMinCheck("spike accepted at first try, %", p.tenant.computeFirstTryPercentage(), minSpikeFirstTryPercentage).markAsGate(),
 		newMaxCheck("spike: ingest p99, ms", noisy.Ingest.P99, promisedIngest).markAsGate(),
 		newMaxCheck("spike: ingest p99 over calm", noisy.Ingest.P99/max(p.summarizeBlocks(p.population, p.calmBlocks).Ingest.P99, 1), maxSlowdown))
 	if !p.config.AllowStale {

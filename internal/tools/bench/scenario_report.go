@@ -243,16 +243,7 @@ func (r *ScenarioReport) Print(output io.Writer) {
 	if len(cores) > 0 {
 		fmt.Fprintf(output, "cores, calm/noisy: %s\n", strings.Join(cores, ", "))
 	}
-	for _, check := range r.Checks {
-		verdict, kind := "MISS", "target"
-		if check.Passed {
-			verdict = "pass"
-		}
-		if check.IsGate {
-			kind = "gate"
-		}
-		fmt.Fprintf(output, "%s %-6s  %s: %.2f (limit %.2f)\n", verdict, kind, check.Name, check.Value, check.Limit)
-	}
+	printChecks(output, r.Checks)
 	printViolations(output, r.Violations)
 }
 

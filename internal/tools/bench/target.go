@@ -16,7 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tools/devcluster"
 )
 
-const scrapeTimeout = 10 * time.Second
+const scrapeTimeout = 5 * time.Second
 
 // Target is the cluster under test.
 type Target struct {

@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	// judgedInterval is the length of the parts of a period. Its gates apply to the worst one.
+	judgedInterval = 10 * time.Second
+	// The gates of the archive's queries, in milliseconds.
+	maxIDSearchLatency, maxScanLatency = 5000, 60_000
+)
+
+// judge returns the gates of every period for the quiet tenants, and those of the spike and the archive.
+func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
+	addGate := func(name string, value, limit float64) {
+		checks = append(checks, newMaxCheck(name, value, limit).markAsGate())
+	}
+	for _, p := range r.periods {
+		var ingest, panels, freshness float64
+		for start := p.start; p.end.Sub(start) > judgedInterval/2; start = start.Add(judgedInterval) {
+			part := r.Summarize(quiet, start, start.Add(min(judgedInterval, p.end.Sub(start))))
+			ingest, panels, freshness = max(ingest, part.Ingest.P99), max(panels, part.Panels.P99), max(freshness, part.Freshness.P99)
+		}
+		whole := r.Summarize(quiet, p.start, p.end)
+		addGate(p.name+": ingest p99, ms", ingest, promisedIngest)
+		addGate(p.name+": throttled attempts and failed requests", float64(whole.ThrottledAttempts+whole.Ingest.FailureCount), 0)
+		addGate(p.name+": panel p99, ms", panels, maxPanelLatency)
+		addGate(p.name+": failed panels", float64(whole.Panels.FailureCount), 0)
+		if !p.lacksQuorum {
+			addGate(p.name+": freshness p99, ms", freshness, promisedFreshness.Seconds()*1e3)
+		}
+	}
+	start, end := r.periods[0].start, time.Now()
+	checks = append(checks, newMinCheck("spike: accepted at first try, %", r.spiker.computeFirstTryPercentage(), minSpikeFirstTryPercentage).markAsGate())
+	addGate("spike: ingest p99, ms", r.Summarize([]*Tenant{r.spiker}, start, end).Ingest.P99, promisedIngest)
+	for index, s := range r.archive.scanSamples {
+		checks = append(checks, Check{
+			Name: "scan of " + archiveScans[index].name + ", ms", Value: s.latency.Seconds() * 1e3, Limit: maxScanLatency,
+			Passed: !s.hasFailed && s.latency <= maxScanLatency*time.Millisecond, IsGate: true,
+		})
+	}
+	searches := r.Summarize([]*Tenant{r.archive.tenant}, start, r.periods[1].end).Searches
+	addGate(fmt.Sprintf("slowest of %d ID searches, calm and beside the three failures, ms", searches.Count), searches.Max, maxIDSearchLatency)
+	addGate("failed ID searches", float64(searches.FailureCount), 0)
+	return checks
+}
+
+func printChecks(output io.Writer, checks []Check) {
+	for _, check := range checks {
+		verdict, kind := "MISS", "target"
+		if check.Passed {
+			verdict = "pass"
+		}
+		if check.IsGate {
+			kind = "gate"
+		}
+		fmt.Fprintf(output, "%s %-6s  %s: %.2f (limit %.2f)\n", verdict, kind, check.Name, check.Value, check.Limit)
+	}
+}

@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
+)
+
+const (
+	// At fullRate, a spike adds fullSpikeRate, and a scan reads fullScanRows. Both shrink with Config.Rate.
+	fullRate, fullSpikeRate, fullScanRows = 15e6, 3e6, 23e9
+	spikeRampTime                         = 2 * time.Second
+	// Every failingWriterStride-th writer is killed or paused.
+	failingWriterStride = 3
+)
+
+// disturbance is one period of the main job with --disturbances.
+type disturbance struct {
+	name string
+	// run disturbs the cluster until end. It returns the time from which the period is judged.
+	run func(ctx context.Context, end time.Time) (time.Time, error)
+	// lacksQuorum exempts the period from the gate on freshness.
+	lacksQuorum bool
+}
+
+// disturbanceRun holds the tenants that disturb the others, and the periods that have passed.
+type disturbanceRun struct {
+	*Driver
+	target  Target
+	spiker  *Tenant
+	archive *archive
+	pool    *BodyPool
+	periods []judgedPeriod
+}
+
+type judgedPeriod struct {
+	period
+	disturbance
+}
+
+func (d *Driver) newDisturbanceRun(ctx context.Context, target Target) (*disturbanceRun, error) {
+	spikers, spikerErr := d.CreateTenants(ctx, "spike", 1, map[string]any{"ingest_events_per_second": int64(2*d.getSpikeRate()) + 1})
+	archives, archiveErr := d.CreateTenants(ctx, "archive", 1, nil)
+	r := &disturbanceRun{Driver: d, target: target, spiker: spikers[0], archive: &archive{Driver: d, tenant: archives[0]}}
+	r.pool = d.NewBodyPool(d.NewIngestLoad(nil).BodyFormat, poolEventCount/d.config.RequestEvents+1, time.Minute)
+	return r, errors.Join(spikerErr, archiveErr)
+}
+
+func (d *Driver) getSpikeRate() float64 { return fullSpikeRate * d.config.Rate / fullRate }
+
+// listDisturbances returns the periods that follow the warm-up. A cluster of one zone has no loss of a zone.
+func (r *disturbanceRun) listDisturbances() []disturbance {
+	wait := func(context.Context, time.Time) (time.Time, error) { return time.Now(), nil }
+	all := []disturbance{{name: "calm", run: wait}, {name: "three failures", run: r.runThreeFailures}, {name: "new workers", run: r.runNewWorkers}}
+	firstZone := r.target.Nodes[0].Zone
+	if zone := r.target.selectNodeNames(func(n devcluster.Node) bool { return n.Zone == firstZone }); len(zone) < len(r.target.Nodes) {
+		all = append(all, disturbance{name: "zone lost", run: func(ctx context.Context, end time.Time) (time.Time, error) {
+			return time.Now(), r.target.pauseNodes(ctx, zone, end)
+		}}, disturbance{name: "zone back", run: wait})
+	}
+	return append(all, disturbance{name: "no quorum", run: r.runWithoutQuorum, lacksQuorum: true}, disturbance{name: "quorum back", run: wait})
+}
+
+func (r *disturbanceRun) getDuration() time.Duration {
+	return time.Duration(len(r.listDisturbances())) * r.config.Disturbances
+}
+
+// run runs the periods from start on, and searches the archive for IDs throughout.
+func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
+	var searches sync.WaitGroup
+	defer searches.Wait()
+	retry.Sleep(ctx, time.Until(start))
+	searches.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
+	end := start
+	for _, current := range r.listDisturbances() {
+		end = end.Add(r.config.Disturbances)
+		judgedStart, err := current.run(ctx, end)
+		if err != nil {
+			return err
+		}
+		r.periods = append(r.periods, judgedPeriod{period{judgedStart, end}, current})
+		retry.Sleep(ctx, time.Until(end))
+	}
+	r.archive.scans.Wait()
+	return ctx.Err()
+}
+
+// runThreeFailures runs a spike and the scans, while a third of the writers are killed or paused.
+func (r *disturbanceRun) runThreeFailures(ctx context.Context, end time.Time) (time.Time, error) {
+	start, load := time.Now(), r.NewIngestLoad([]*Tenant{r.spiker})
+	load.Pool, load.Concurrency, load.Gateways, load.LateFraction = r.pool, openLoopConcurrency, r.newGatewayClients(connectionsPerGateway), 0
+	load.GetRate = func(elapsed time.Duration) float64 {
+		return r.getSpikeRate() * min(max(elapsed.Seconds()/spikeRampTime.Seconds(), 1./spikeGrowth), 1)
+	}
+	var spike sync.WaitGroup
+	defer spike.Wait()
+	spike.Go(func() { r.RunIngest(ctx, load, end) })
+	r.archive.scans.Go(func() { r.archive.runScans(ctx) })
+	var failing [2][]string
+	for index, name := range r.target.listNodeNames("writer") {
+		if index%failingWriterStride == 0 {
+			kind := index / failingWriterStride % len(failing)
+			failing[kind] = append(failing[kind], name)
+		}
+	}
+	return start, errors.Join(r.target.signalNodes(failing[0], syscall.SIGKILL), r.target.pauseNodes(ctx, failing[1], end))
+}
+
+// runNewWorkers replaces every query worker. The period starts when all are ready.
+func (r *disturbanceRun) runNewWorkers(ctx context.Context, end time.Time) (time.Time, error) {
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	err := errors.Join(r.target.killWorkers(), r.target.waitUntilReady(ctx, "query-worker"))
+	return time.Now(), err
+}
+
+// runWithoutQuorum pauses a majority of the metastore. Panels allow stale snapshots meanwhile.
+func (r *disturbanceRun) runWithoutQuorum(ctx context.Context, end time.Time) (time.Time, error) {
+	start, members := time.Now(), r.target.listNodeNames("metastore")
+	r.quorumLoss.Store(&period{start, end})
+	return start, r.target.pauseNodes(ctx, slices.Clone(members[:len(members)/2+1]), end)
+}
