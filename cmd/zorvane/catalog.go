@@ -24,8 +24,10 @@ type catalogCommand struct {
 	memberFlags
 	Objects    objstore.Flags    `embed:""`
 	Controller controller.Config `embed:""`
-	Partitions partitions.Config `embed:""`
-	Backups    backup.Config     `embed:""`
+	// ScrubInterval is nil by default, because the default depends on Objects.
+	ScrubInterval *time.Duration    `name:"scrub-interval" help:"Time in which every copy of the compacted objects is read. A corrupt one is replaced or reported. 0 disables it (default: 168h, or 0 with one external bucket)."`
+	Partitions    partitions.Config `embed:""`
+	Backups       backup.Config     `embed:""`
 }
 
 // Validate is called by the flag parser.
@@ -38,13 +40,27 @@ func (c *catalogCommand) Validate() error {
 		checkMinimum("retention-grace-period", c.Controller.RetentionGracePeriod, 0),
 		checkMinimum("sweep-interval", c.Controller.SweepInterval, time.Millisecond),
 		checkMinimum("repair-delay", c.Controller.RepairDelay, 0),
-		checkMinimum("scrub-interval", c.Controller.ScrubInterval, 0),
+		checkMinimum("repair-mib-per-second", c.Controller.RepairMiBPerSecond, 4),
+		checkMinimum("scrub-interval", c.getScrubInterval(), 0),
 		checkMinimum("claim-shards", c.Partitions.ClaimShards, 1),
 		checkMinimum("deduplication-window", c.Partitions.DeduplicationWindow, time.Second),
 		checkMinimum("backup-interval", c.Backups.BackupInterval, 0))
 }
 
+// getScrubInterval is 0 by default with one external bucket. A scrub there could only report corruption, since no second copy exists,
+// and its reads may be billed. Set --scrub-interval if that service does not verify its own disks (journal/external-bucket.md).
+func (c *catalogCommand) getScrubInterval() time.Duration {
+	switch {
+	case c.ScrubInterval != nil:
+		return *c.ScrubInterval
+	case len(c.Objects.Endpoints) == 1 && c.Objects.IsExternal():
+		return 0
+	}
+	return 7 * 24 * time.Hour
+}
+
 func (c *catalogCommand) Run(ctx context.Context) error {
+	c.Controller.ScrubInterval = c.getScrubInterval()
 	return c.runStoreClient(ctx, catalogclient.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		newPollingClient := func() *metastore.PollingClient {
 			return metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -91,8 +92,15 @@ func newQuorumError(store *objstore.Store, failures []error) error {
 
 // listObjectNames returns the sorted names that have prefix.
 func listObjectNames(ctx context.Context, store *objstore.Store, prefix string) ([]string, error) {
-	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) ([]string, error) {
-		return store.ListNames(ctx, location, prefix)
+	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) (names []string, err error) {
+		if prefix != packmeta.PackObjectPrefix {
+			return store.ListNames(ctx, location, prefix)
+		}
+		err = store.ListInParallel(ctx, location, prefix, 0, func(info objstore.Info) error {
+			names = append(names, info.Name)
+			return nil
+		})
+		return names, err
 	})
 	slices.Sort(names)
 	return slices.Compact(names), err

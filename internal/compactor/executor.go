@@ -207,5 +207,6 @@ func (e *Executor) Serve(mux *http.ServeMux) {
 	compactorclient.JobProcedure.Handle(mux, e.RunJob)
 	compactorclient.ReplayProcedure.Handle(mux, e.ReplayRecord)
 	compactorclient.ReplayBatchProcedure.Handle(mux, e.ReplayBatch)
+	compactorclient.StorageJobProcedure.Handle(mux, e.objects.ServeJob)
 	compactorclient.PingProcedure.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 }

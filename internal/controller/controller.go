@@ -38,7 +38,9 @@ type Config struct {
 	RetentionGracePeriod time.Duration `name:"retention-grace-period" default:"72h" help:"How long after a tenant's retention was lowered the events that this expires are kept, so that raising it brings them back."`
 	SweepInterval        time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
-	ScrubInterval        time.Duration `name:"scrub-interval" default:"168h" help:"Time in which every copy of the compacted objects is read. A corrupt one is replaced or reported. 0 disables it."`
+	RepairMiBPerSecond   int64         `name:"repair-mib-per-second" default:"200" help:"Limit of the bytes that repairs read from and write to one object store endpoint."`
+	// ScrubInterval is the duration of one pass of the scrub. Zero disables it.
+	ScrubInterval time.Duration `kong:"-"`
 }
 
 // Entries is the catalog's index. catalog.Replica implements it.
@@ -54,10 +56,11 @@ type Views interface {
 	WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error)
 }
 
-// Compactors runs jobs and replays. [compactorclient.Client] implements it.
+// Compactors runs merges, replays and storage jobs. [compactorclient.Client] implements it.
 type Compactors interface {
 	compaction.Compactors
 	quarantine.Compactors
+	maintenance.Compactors
 }
 
 // Dependencies are the components that a [Controller] drives.

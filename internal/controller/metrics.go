@@ -13,7 +13,7 @@ import (
 )
 
 type metrics struct {
-	errors                                     *prometheus.CounterVec
+	errors, storageJobs                        *prometheus.CounterVec
 	elected, backlogAge, unavailablePartitions prometheus.Gauge
 	compaction                                 compaction.Metrics
 	maintenance                                maintenance.Metrics
@@ -30,6 +30,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		errors:                newCounters("errors_total", "task", "Failed runs of a background task."),
+		storageJobs:           newCounters("storage_jobs_total", "role", "Copies, verifications and listings, by the role that ran them: compactor or controller."),
 		elected:               newGauge("elected", "1 if this catalog is the controller."),
 		backlogAge:            newGauge("backlog_age_seconds", "Lower bound of the age of the oldest record that is not committed and trimmed."),
 		unavailablePartitions: newGauge("unavailable_partitions", "Partitions whose leader did not answer."),

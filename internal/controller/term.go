@@ -74,15 +74,20 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		Metastore: c.Metastore, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc,
 		Swapper: swapper, Health: t.health,
 	})
+	storageJobs := maintenance.NewJobDispatcher(maintenance.JobDispatcherConfig{
+		Objects: c.Objects, Views: c.Views, Compactors: c.Compactors, RepairBytesPerSecond: c.RepairMiBPerSecond << 20,
+		JobCounts: c.metrics.storageJobs, Logger: c.Logger,
+	})
 	storage := maintenance.Dependencies{
-		Store: store, Entries: c.Entries, Views: c.Views, Objects: c.Objects, SyncChangeLog: c.SyncChangeLog,
+		Store: store, Entries: c.Entries, References: maintenance.EntryReferences{Index: c.Entries, Swapper: swapper}, Views: c.Views,
+		Objects: c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog,
 		Health: t.health, Metrics: c.metrics.maintenance, Logger: c.Logger,
 	}
 	t.garbage = maintenance.NewGarbageCollector(storage, c.GracePeriod, t.clock.GetTime)
 	t.payloads = &maintenance.PayloadCollector{
 		Dependencies: storage, Queue: c.Queue, SweepInterval: c.SweepInterval, ListQuarantinedPayloads: t.quarantine.ListPayloads,
 	}
-	t.reconciler = maintenance.NewReconciler(lifetime, storage, swapper, c.RepairDelay, func(listingDuration time.Duration) time.Duration {
+	t.reconciler = maintenance.NewReconciler(lifetime, storage, c.RepairDelay, func(listingDuration time.Duration) time.Duration {
 		return min(idleRatio*listingDuration, computeMaxSweepPause(c.Entries.GetCounts()))
 	})
 	t.scrubber = &maintenance.Scrubber{Dependencies: storage, Interval: c.ScrubInterval, RetryInterval: c.SweepInterval}
@@ -107,7 +112,7 @@ func (t *term) run() {
 	repeat("clock", min(clustertime.Interval, t.SweepInterval), 0, t.clock.Advance)
 	repeat("retention", t.SweepInterval, idleRatio, t.retention.ApplyRetention)
 	repeat("late expiry", 4*t.SweepInterval, idleRatio, t.retention.ReportLateExpiry)
-	repeat("garbage", t.SweepInterval, 1, t.garbage.CollectGarbage) // Its duration is mostly deletions, which must keep up.
+	repeat("garbage", t.SweepInterval, 0, t.garbage.CollectGarbage) // Its duration is mostly deletions, which must keep up.
 	repeat("inventory schedule", 4*t.SweepInterval, idleRatio, t.reconciler.RunInventory)
 	repeat("probe", t.SweepInterval, 0, func(ctx context.Context) error {
 		t.reconciler.ProbeLocations(ctx, false)

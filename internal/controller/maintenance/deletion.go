@@ -12,10 +12,25 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
 
+const (
+	// deleteConcurrency is the number of deletions in flight on an object-store node, of which a large cluster has many.
+	deleteConcurrency = 16
+	// externalDeleteConcurrency is that of an external bucket, which gets all of a cluster's deletions. At 40 ms a request it
+	// deletes 1,600 objects a second, or 800 with versioning: below the 3,500 writes that S3 serves for a prefix.
+	externalDeleteConcurrency = 64
+)
+
 // deleteObjects stops at the first error.
 func (d *Dependencies) deleteObjects(ctx context.Context, location string, objects []string) error {
+	if d.Objects.IsExternal(location) {
+		return d.deleteConcurrently(ctx, location, objects, externalDeleteConcurrency)
+	}
+	return d.deleteConcurrently(ctx, location, objects, deleteConcurrency)
+}
+
+func (d *Dependencies) deleteConcurrently(ctx context.Context, location string, objects []string, concurrency int) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(deleteConcurrency)
+	group.SetLimit(concurrency)
 	for _, object := range objects {
 		group.Go(func() error {
 			if err := errors.Join(groupCtx.Err(), failpoint.Hit("controller/before-object-delete")); err != nil {

@@ -14,12 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
 
-const (
-	// deleteConcurrency is the number of deletions in flight per location.
-	deleteConcurrency = 16
-	// garbageBatchSize is the number of garbage records that one transaction deletes.
-	garbageBatchSize = 128
-)
+// garbageBatchSize is the number of garbage records that one transaction deletes.
+const garbageBatchSize = 128
 
 // collector decides which replaced objects, those that a garbage record lists, may be deleted. [findOrphans] decides on the
 // others, which never had an entry or whose deletion was incomplete.
@@ -131,7 +127,7 @@ func (b *garbageBatch) listObjectsAt(location string) (objects []string) {
 }
 
 // findOrphans returns those of objects that are orphans, unless garbage collection is suspended.
-func findOrphans(ctx context.Context, store Store, entries Entries, views Views, objects []string) ([]string, error) {
+func findOrphans(ctx context.Context, store Store, entries metastore.EntryIndex, views Views, objects []string) ([]string, error) {
 	orphans, err := metastore.FindOrphans(ctx, store, entries, objects)
 	if err != nil || len(orphans) == 0 {
 		return nil, err

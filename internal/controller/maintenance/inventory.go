@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -22,13 +21,14 @@ import (
 const (
 	// minInventoryPause bounds the rate of the inventories that status requests start.
 	minInventoryPause = time.Second
+	// maxResumeTimeout bounds how long a listing repeats a failed page, since the other locations' repairs wait for it.
+	maxResumeTimeout = 30 * time.Second
 )
 
 // Reconciler compares the object store with the entries during one term. It repairs lost copies and deletes orphans.
 type Reconciler struct {
 	Dependencies
 	lifetime     context.Context
-	swapper      *swap.Swapper
 	repairDelay  time.Duration
 	computePause func(listingDuration time.Duration) time.Duration
 
@@ -43,11 +43,11 @@ type Reconciler struct {
 
 // NewReconciler returns the reconciler of the term that ends with lifetime. A location's objects are copied to others once it has been
 // unreachable for repairDelay. computePause returns the time after an inventory in which status requests start no other.
-func NewReconciler(lifetime context.Context, dependencies Dependencies, swapper *swap.Swapper, repairDelay time.Duration,
+func NewReconciler(lifetime context.Context, dependencies Dependencies, repairDelay time.Duration,
 	computePause func(listingDuration time.Duration) time.Duration,
 ) *Reconciler {
 	r := &Reconciler{
-		Dependencies: dependencies, lifetime: lifetime, swapper: swapper, repairDelay: repairDelay, computePause: computePause,
+		Dependencies: dependencies, lifetime: lifetime, repairDelay: repairDelay, computePause: computePause,
 		unreachableSince: map[string]time.Time{},
 	}
 	r.lastInventory.Store(&inventorySummary{})
@@ -59,6 +59,8 @@ func NewReconciler(lifetime context.Context, dependencies Dependencies, swapper 
 type inventory struct {
 	location string
 	err      error
+	// hasAnswered is true if the location has listed its start markers, whatever failed afterwards.
+	hasAnswered bool
 	// nameHashes is sorted. It takes 24 MB for 3 million objects, a tenth of the names.
 	nameHashes []uint64
 	// unrecorded lists the objects that had no entry, or one newer than the snapshot, when they were listed.
@@ -77,14 +79,25 @@ func (i *inventory) hasObject(object string) bool {
 	return isFound
 }
 
+func selectSuccessful(inventories []*inventory) []*inventory {
+	return slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+}
+
 // reconcileObjects lists every location, repairs lost copies, and deletes start markers and orphans. Only
 // startInventory calls it, so calls do not overlap.
 func (r *Reconciler) reconcileObjects(ctx context.Context) error {
-	snapshot := r.Entries.GetVersion().Snapshot // The listings must contain every object of this snapshot.
-	inventories, listingDuration := r.listLocations(ctx, snapshot)
-	pause := r.computePause(listingDuration)
-	complete, err := r.repairCopies(ctx, inventories, snapshot)
-	errs, summary := []error{err}, inventorySummary{}
+	references, err := r.References.LoadReferences(ctx) // The listings must contain every object of its snapshot.
+	if err != nil {
+		return err
+	}
+	inventories, listingDuration := r.listLocations(ctx, references)
+	plan := r.planRepairs(inventories, references)
+	complete, err := r.repairCopies(ctx, inventories, plan)
+	if references.CheckComplete() != nil {
+		complete = nil
+	}
+	errs := []error{err, references.CheckComplete()}
+	summary := inventorySummary{isUnfinished: plan.hasDeferredRepairs || plan.uncheckedCount > 0 || len(plan.delayed) > 0}
 	for _, listing := range complete {
 		err := r.deleteObjects(ctx, listing.location, listing.startMarkers)
 		if errs = append(errs, err); err == nil {
@@ -93,14 +106,18 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 	}
 	for _, listing := range inventories {
 		errs, summary.seenMarkers = append(errs, listing.err), append(summary.seenMarkers, listing.startMarkers...)
+		if !listing.hasAnswered {
+			summary.silentLocations = append(summary.silentLocations, listing.location)
+		}
 	}
-	summary.refreshAt = time.Now().Add(max(pause, minInventoryPause))
+	summary.refreshAt = time.Now().Add(max(r.computePause(listingDuration), minInventoryPause))
+	summary.retryAt = time.Now().Add(max(listingDuration, minInventoryPause))
 	r.lastInventory.Store(&summary)
 	return errors.Join(append(errs, r.deleteOrphans(ctx, inventories))...)
 }
 
 // listLocations returns the inventory of each location, and the time that its requests took.
-func (r *Reconciler) listLocations(ctx context.Context, snapshot int64) (inventories []*inventory, duration time.Duration) {
+func (r *Reconciler) listLocations(ctx context.Context, references ReferenceSet) (inventories []*inventory, duration time.Duration) {
 	for _, location := range r.Objects.Locations() {
 		inventories = append(inventories, &inventory{location: location})
 	}
@@ -117,6 +134,7 @@ func (r *Reconciler) listLocations(ctx context.Context, snapshot int64) (invento
 	}
 	runStep(func(listing *inventory) (err error) {
 		listing.startMarkers, err = r.Objects.ListStartMarkers(ctx, listing.location)
+		listing.hasAnswered = err == nil
 		return err
 	})
 	// An upload may have lost its first copy with a restarted store's disk, and not have written its second yet.
@@ -124,17 +142,17 @@ func (r *Reconciler) listLocations(ctx context.Context, snapshot int64) (invento
 	if r.Objects.CopyCount() > 1 && slices.ContainsFunc(inventories, func(listing *inventory) bool { return !isSubset(listing.startMarkers, seenMarkers) }) {
 		retry.Sleep(ctx, objstore.SlowPutDuration)
 	}
-	runStep(func(listing *inventory) error { return r.listLocation(ctx, listing, snapshot) })
+	runStep(func(listing *inventory) error { return r.listLocation(ctx, listing, references) })
 	return inventories, duration
 }
 
-func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
+func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, references ReferenceSet) (err error) {
 	if listing.owners, err = r.Objects.ListNames(ctx, listing.location, metaapi.OwnerPrefix); err != nil {
 		return err
 	}
-	err = r.Objects.List(ctx, listing.location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
-		entry, hasEntry := r.Entries.GetEntry(info.Name)
-		if !hasEntry || entry.Revision > snapshot {
+	err = r.Objects.ListInParallel(ctx, listing.location, packmeta.PackObjectPrefix, min(r.repairDelay, maxResumeTimeout), func(info objstore.Info) error {
+		entry, hasEntry := references.GetEntry(info.Name)
+		if !hasEntry || entry.Revision > references.GetSnapshot() {
 			listing.unrecorded = append(listing.unrecorded, info.Name)
 		}
 		if !hasEntry || entry.Size == info.Size { // A truncated copy counts as lost.
@@ -142,9 +160,7 @@ func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, snaps
 		}
 		return nil
 	})
-	if slices.Sort(listing.nameHashes); err == nil {
-		listing.deleted = r.listDeleted(ctx, listing.location, packmeta.PackObjectPrefix)
-	}
+	slices.Sort(listing.nameHashes)
 	return err
 }
 
@@ -152,13 +168,14 @@ func (r *Reconciler) deleteOrphans(ctx context.Context, inventories []*inventory
 	if err := r.checkOwnership(ctx, inventories); err != nil {
 		return err
 	}
-	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+	inventories = selectSuccessful(inventories)
 	var unreferenced []string
 	for _, listing := range inventories {
+		listing.deleted = r.listDeleted(ctx, listing.location, packmeta.PackObjectPrefix)
 		unreferenced = append(append(unreferenced, listing.unrecorded...), listing.deleted...)
 	}
 	// One call serves all locations, because it reads every garbage record.
-	allOrphans, err := findOrphans(ctx, r.Store, r.Entries, r.Views, unreferenced)
+	allOrphans, err := findOrphans(ctx, r.Store, &completeIndex{references: r.References}, r.Views, unreferenced)
 	if len(allOrphans) > 0 {
 		// This fails if the metastore was rolled back, which makes committed packs look like orphans.
 		if err := r.SyncChangeLog(ctx); err != nil {

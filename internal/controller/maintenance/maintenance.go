@@ -1,6 +1,7 @@
 // Package maintenance keeps the object store consistent with the metastore. Its four tasks share no state: a [GarbageCollector]
 // deletes replaced packs, a [PayloadCollector] the objects of the bulk path, a [Reconciler] lists the store to repair lost copies
-// and delete orphans, and a [Scrubber] replaces corrupt copies.
+// and delete orphans, and a [Scrubber] replaces corrupt copies. They only plan: a [JobDispatcher] runs their listings,
+// copies and verifications on compactors.
 package maintenance
 
 import (
@@ -54,7 +55,10 @@ type Metrics struct {
 type Dependencies struct {
 	Store   Store
 	Entries Entries
-	Views   Views
+	// References, not Entries, decides whether an object is in use.
+	References References
+	Views      Views
+	// Objects passes its jobs to a [JobDispatcher].
 	Objects *objstore.Store
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error

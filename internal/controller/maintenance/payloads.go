@@ -23,8 +23,8 @@ const (
 	PayloadSweepCount = 4
 	// maxPayloadCount bounds the names of one location in a collection.
 	maxPayloadCount = 1 << 20
-	// payloadDeleteParts multiplies deleteConcurrency, because each gateway uploads 20 objects a second.
-	payloadDeleteParts = 8
+	// payloadDeleteConcurrency is that of one location. It is high, because each gateway uploads 20 objects a second.
+	payloadDeleteConcurrency = 128
 	// partitionCallTimeout covers an election.
 	partitionCallTimeout     = 3 * time.Second
 	partitionCallConcurrency = 64
@@ -193,11 +193,11 @@ func (p *PayloadCollector) listPayloads(ctx context.Context, location string, fl
 		hasObjects = hasObjects || err == nil
 		return err == nil && payloadEpoch < floor
 	}
-	listing.err = p.Objects.List(ctx, location, objstore.PayloadPrefix, func(info objstore.Info) error {
+	listing.err = p.Objects.ListInParallel(ctx, location, objstore.PayloadPrefix, 0, func(info objstore.Info) error {
 		if isBelowFloor(info.Name) {
 			listing.unrecorded = append(listing.unrecorded, info.Name)
 		}
-		if len(listing.unrecorded) == maxPayloadCount {
+		if len(listing.unrecorded) >= maxPayloadCount {
 			return errListingFull
 		}
 		return nil
@@ -217,15 +217,13 @@ func (p *PayloadCollector) deletePayloads(ctx context.Context, collection *paylo
 	}
 	for location, names := range collection.namesByLocation {
 		names = slices.DeleteFunc(names, func(name string) bool { return isNeeded[name] })
-		for part := range slices.Chunk(names, len(names)/payloadDeleteParts+1) {
-			group.Go(func() error {
-				err := p.deleteObjects(ctx, location, part)
-				if err == nil {
-					p.Metrics.DeletedObjects.WithLabelValues("payload").Add(float64(len(part)))
-				}
-				return err
-			})
-		}
+		group.Go(func() error {
+			err := p.deleteConcurrently(ctx, location, names, payloadDeleteConcurrency)
+			if err == nil {
+				p.Metrics.DeletedObjects.WithLabelValues("payload").Add(float64(len(names)))
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,23 +17,22 @@ import (
 )
 
 const (
-	// repairConcurrency is the number of objects that are copied at once.
-	repairConcurrency = 8
+	// repairConcurrency is the number of objects whose copies wait in the [JobDispatcher] or run.
+	repairConcurrency = 256
+	// maxRepairDuration ends the repairs of an inventory, so that a further failure and a store's restart are noticed during a long repair.
+	maxRepairDuration = 5 * time.Minute
 	// maxZoneRepairCount bounds the copies to a second zone in one inventory, since a lost copy is noticed only by the next.
 	maxZoneRepairCount = 2048
 	// copiesCheck names the problems of the inventory.
 	copiesCheck = "copies"
 )
 
-// repairCopies restores the copy count of the objects of snapshot. A copy is lost if its location answers without it,
+// repairCopies restores the copy count of the objects of plan. A copy is lost if its location answers without it,
 // is no longer configured, or has not answered for repairDelay. It returns the listings of the locations whose
 // objects have all of their copies afterwards.
-func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory, snapshot int64) ([]*inventory, error) {
-	unreachable, delayed := r.classifyFailedLocations(inventories)
-	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
-	plan := r.planRepairs(inventories, unreachable, delayed, snapshot)
-	r.Metrics.UnreachableStores.Set(float64(len(unreachable)))
-	r.reportRepairPlan(&plan)
+func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory, plan *repairPlan) ([]*inventory, error) {
+	inventories = selectSuccessful(inventories)
+	r.reportRepairPlan(plan)
 	hasMarker := slices.ContainsFunc(inventories, func(listing *inventory) bool { return len(listing.startMarkers) > 0 })
 	zones := map[string]string{}
 	for _, listing := range inventories {
@@ -44,7 +44,7 @@ func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory,
 	if len(inventories) < r.Objects.CopyCount() {
 		return nil, nil
 	}
-	if err := r.repairEntries(ctx, &plan, unreachable); err != nil || len(delayed) > 0 {
+	if err := r.repairEntries(ctx, plan); err != nil || len(plan.delayed) > 0 {
 		return nil, err
 	}
 	if isDegraded, err := r.hasDegradedBackupPack(ctx, inventories); err != nil {
@@ -53,21 +53,28 @@ func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory,
 		r.repairedZones = nil
 	}
 	if r.repairedZones == nil && r.Objects.CopyCount() > 1 {
-		if err := r.repairUnrecorded(ctx, inventories, unreachable); err != nil {
+		if err := r.repairUnrecorded(ctx, inventories, plan.unreachable); err != nil {
 			return nil, err
 		}
 		r.repairedZones = zones
 	}
+	if plan.hasDeferredRepairs || plan.uncheckedCount > 0 {
+		return nil, nil
+	}
 	return slices.DeleteFunc(inventories, func(listing *inventory) bool { return plan.lostLocations[listing.location] }), nil
 }
 
-func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan, unreachable []string) (lastError error) {
+func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan) (lastError error) {
+	deadline := time.Now().Add(maxRepairDuration)
 	for batch := range slices.Chunk(plan.repairs, swap.MaxEntryCount) {
+		if plan.hasDeferredRepairs = time.Now().After(deadline); plan.hasDeferredRepairs {
+			break
+		}
 		var group errgroup.Group
 		group.SetLimit(repairConcurrency)
 		for _, planned := range batch {
 			group.Go(func() error {
-				planned.locations, planned.err = r.repairObject(ctx, planned.entry, planned.locations, unreachable)
+				planned.locations, planned.err = r.repairObject(ctx, planned.entry, planned.locations, plan.unreachable)
 				return planned.err
 			})
 		}
@@ -75,10 +82,11 @@ func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan, unreac
 			lastError = err
 		}
 		batch = slices.DeleteFunc(batch, func(planned *repair) bool { return planned.err != nil })
-		err := swap.CommitEach(ctx, r.swapper, batch, func(builder *swap.Builder, planned *repair) {
-			builder.UpdatePack(planned.entry.Object, func(pack *packmeta.Pack) { pack.Locations = planned.locations })
-		})
-		if err != nil {
+		relocations := make([]Relocation, len(batch))
+		for index, planned := range batch {
+			relocations[index] = Relocation{Object: planned.entry.Object, Locations: planned.locations}
+		}
+		if err := r.References.UpdateLocations(ctx, relocations); err != nil {
 			return err
 		}
 		r.Metrics.RepairedObjects.Add(float64(len(batch)))
@@ -140,9 +148,10 @@ func countListedCopies(inventories []*inventory, object string) (count int) {
 func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*inventory, unreachable []string) error {
 	// As in FindOrphans, the leases are read before the entries.
 	leases, err := r.Store.ListUploadLeases(ctx)
-	if err == nil {
-		err = r.Entries.Sync(ctx)
+	if err != nil {
+		return err
 	}
+	references, err := r.References.LoadReferences(ctx)
 	if err != nil {
 		return err
 	}
@@ -166,7 +175,7 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 		for _, name := range listing.unrecorded {
 			lease, err := packmeta.ParseObjectLease(name)
 			_, isReplaced := replacedObjects[name]
-			if _, hasEntry := r.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
+			if _, hasEntry := references.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
 				names = append(names, name)
 			}
 		}
@@ -185,7 +194,7 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 			object, replaced := objstore.Object{Name: name, Locations: present}, replacedObjects[name]
 			if replaced.Size > 0 {
 				checksums = replaced.ListChecksums()
-			} else if entry, exists := r.Entries.GetEntry(name); exists {
+			} else if entry, exists := references.GetEntry(name); exists {
 				checksums = entry.ListChecksums()
 			}
 			checksum, hasPayloadChecksum := payload.ParseChecksum(name)

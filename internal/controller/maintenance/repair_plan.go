@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -21,6 +22,12 @@ type repair struct {
 // repairPlan is the difference between the entries and the listings.
 type repairPlan struct {
 	repairs []*repair
+	// unreachable has the locations whose listing failed, and delayed those of them that are within the repair delay.
+	unreachable, delayed []string
+	// hasDeferredRepairs is set if repairs are left to the next inventory.
+	hasDeferredRepairs bool
+	// uncheckedCount counts the objects with no listed copy that may have one on a location whose listing failed.
+	uncheckedCount int
 	// degradedCount counts the objects that need a repair, or that have a copy on a delayed location.
 	degradedCount int
 	// singleZoneCount counts the other objects that can get a copy in a second zone.
@@ -49,17 +56,24 @@ func (r *Reconciler) classifyFailedLocations(inventories []*inventory) (unreacha
 	return unreachable, delayed
 }
 
-// planRepairs plans no repair of an object with a copy on a delayed location. REQUIRES: no inventory has failed.
-func (r *Reconciler) planRepairs(inventories []*inventory, unreachable, delayed []string, snapshot int64) repairPlan {
-	plan := repairPlan{lostLocations: map[string]bool{}}
+// planRepairs plans no repair of an object with a copy on a delayed location.
+func (r *Reconciler) planRepairs(inventories []*inventory, references ReferenceSet) *repairPlan {
+	unreachable, delayed := r.classifyFailedLocations(inventories)
+	plan := &repairPlan{unreachable: unreachable, delayed: delayed, lostLocations: map[string]bool{}}
+	// A location that answers but fails to list is evidence of no loss, however long that lasts.
+	isUnchecked := map[string]bool{}
+	for _, listing := range inventories {
+		isUnchecked[listing.location] = listing.err != nil && listing.hasAnswered || slices.Contains(delayed, listing.location)
+	}
+	inventories = selectSuccessful(inventories)
 	var present []string
 	var singleZone []*repair
 	listings := map[string]*inventory{}
 	for _, listing := range inventories {
 		listings[listing.location] = listing
 	}
-	for entry := range r.Entries.Entries(packmeta.TierWriter, packmeta.TierFinal) {
-		if entry.Revision > snapshot {
+	for entry := range references.Entries(packmeta.TierWriter, packmeta.TierFinal) {
+		if entry.Revision > references.GetSnapshot() {
 			continue
 		}
 		present = slices.DeleteFunc(append(present[:0], entry.Locations...), func(location string) bool {
@@ -74,6 +88,8 @@ func (r *Reconciler) planRepairs(inventories []*inventory, unreachable, delayed 
 			}
 		}
 		switch {
+		case len(present) == 0 && slices.ContainsFunc(entry.Locations, func(location string) bool { return isUnchecked[location] }):
+			plan.uncheckedCount++
 		case len(present) == 0:
 			plan.lostCount, plan.lostExample = plan.lostCount+1, entry.Object
 			for _, location := range entry.Locations {
@@ -93,12 +109,17 @@ func (r *Reconciler) planRepairs(inventories []*inventory, unreachable, delayed 
 }
 
 func (r *Reconciler) reportRepairPlan(plan *repairPlan) {
+	r.Metrics.UnreachableStores.Set(float64(len(plan.unreachable)))
 	r.Metrics.LostObjects.Set(float64(plan.lostCount))
 	r.Metrics.DegradedObjects.Set(float64(plan.degradedCount))
 	var problems []api.Problem
 	if plan.lostCount > 0 {
 		problems = append(problems, api.NewProblem("objects_lost", api.SeverityError,
 			"%d objects are lost or have no reachable copy, such as %s: `zorvane verify` lists them", plan.lostCount, plan.lostExample))
+	}
+	if plan.uncheckedCount > 0 {
+		problems = append(problems, api.NewProblem("objects_unchecked", api.SeverityError,
+			"the copies of %d objects are unknown, because the listing of %s has failed", plan.uncheckedCount, strings.Join(plan.unreachable, ", ")))
 	}
 	if plan.degradedCount > 0 {
 		problems = append(problems, api.NewProblem("objects_degraded", api.SeverityError,

@@ -29,7 +29,7 @@ const (
 	maxCorruptObjectCount = 16
 	// scrubBytesPerSecond is a low estimate of the throughput of one sequential read.
 	scrubBytesPerSecond = 40e6
-	maxScrubConcurrency = 32
+	maxScrubConcurrency = 256
 	// maxScrubDelay is how much longer than its share of Interval a round may take without a warning.
 	maxScrubDelay = time.Minute
 )
@@ -62,7 +62,11 @@ func (s *Scrubber) Run(ctx context.Context) {
 func (s *Scrubber) retryUnreadable(ctx context.Context, names []string, deadline time.Time) {
 	for pause := s.RetryInterval; len(names) > 0 && time.Until(deadline) > pause && retry.Sleep(ctx, pause); {
 		name := names[0]
-		hasCorruptCopy, _, err := s.scrubObject(ctx, name)
+		references, err := s.References.LoadReferences(ctx)
+		if err != nil || references.CheckComplete() != nil {
+			return
+		}
+		hasCorruptCopy, _, err := s.scrubObject(ctx, references, name)
 		if err == nil {
 			err = s.removeCorruptObject(ctx, name)
 		}
@@ -114,9 +118,13 @@ func (s *Scrubber) scrubObjects(ctx context.Context) (unreadable []string, err e
 	}
 	wasCorrupt := strings.Fields(string(corruptRecord.Value))
 	s.reportCorruptObjects(wasCorrupt)
+	references, err := s.References.LoadReferences(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var names []string
 	var totalBytes int64
-	for entry := range s.Entries.Entries(packmeta.TierWriter+1, packmeta.TierFinal) {
+	for entry := range references.Entries(packmeta.TierWriter+1, packmeta.TierFinal) {
 		names = append(names, entry.Object)
 		totalBytes += entry.Size * int64(len(entry.Locations))
 	}
@@ -148,7 +156,7 @@ func (s *Scrubber) scrubObjects(ctx context.Context) (unreadable []string, err e
 	for index, name := range due {
 		group.Go(func() error {
 			if pack := backupPacks[name]; pack.Size == 0 {
-				hasCorruptCopy[index], isUnreadable[index], errs[index] = s.scrubObject(ctx, name)
+				hasCorruptCopy[index], isUnreadable[index], errs[index] = s.scrubObject(ctx, references, name)
 			} else if err := s.scrubBackupPack(ctx, pack); err != nil {
 				s.Logger.Warn("the scrub of a pack that only a backup names failed", "object", name, "error", err)
 			}
@@ -188,10 +196,10 @@ func (s *Scrubber) reportCorruptObjects(names []string) {
 }
 
 // scrubObject returns no error if every copy is intact afterwards.
-func (s *Scrubber) scrubObject(ctx context.Context, name string) (hasCorruptCopy, isUnreadable bool, err error) {
-	entry, exists := s.Entries.GetEntry(name)
+func (s *Scrubber) scrubObject(ctx context.Context, references ReferenceSet, name string) (hasCorruptCopy, isUnreadable bool, err error) {
+	entry, exists := references.GetEntry(name)
 	if !exists {
-		return false, false, nil
+		return false, false, references.CheckComplete()
 	}
 	scrubCopies := func() ([]string, error) {
 		return s.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, entry.ListChecksums())

@@ -22,6 +22,11 @@ const (
 type inventorySummary struct {
 	// refreshAt is when a status request may start the next inventory.
 	refreshAt time.Time
+	// retryAt is when a probe may start the next inventory, if this one isUnfinished or a location has failed or returned since.
+	retryAt      time.Time
+	isUnfinished bool
+	// silentLocations did not list their start markers.
+	silentLocations []string
 	// seenMarkers lists the start markers that existed before the listing, and deletedMarkers those that it has deleted.
 	seenMarkers, deletedMarkers []string
 }
@@ -58,6 +63,16 @@ func (r *Reconciler) ProbeLocations(ctx context.Context, needsInventory bool) ma
 		case <-ctx.Done():
 		}
 		last = r.lastInventory.Load()
+	}
+	var silentLocations []string
+	for index, location := range locations {
+		if errs[index] != nil {
+			silentLocations = append(silentLocations, location)
+		}
+	}
+	// The regular inventory of a large cluster may be half an hour away.
+	if ctx.Err() == nil && time.Now().After(last.retryAt) && (last.isUnfinished || !slices.Equal(silentLocations, last.silentLocations)) {
+		r.startInventory()
 	}
 	problems := map[string]api.Problem{}
 	for index, location := range locations {

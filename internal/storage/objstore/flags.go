@@ -60,6 +60,9 @@ type ClientFlags struct {
 	ConfirmProbe func(ctx context.Context, location, name string) error `kong:"-"`
 }
 
+// IsExternal reports whether the endpoints belong to an external service, and not to the object-store role.
+func (f ClientFlags) IsExternal() bool { return f.AccessKey != "" || f.UsesAWSCredentials }
+
 // credentialsRenewalWindow is how long before their expiry temporary credentials are renewed.
 const credentialsRenewalWindow = time.Minute
 

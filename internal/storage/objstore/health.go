@@ -29,6 +29,8 @@ type endpoint struct {
 	nextProbe    atomic.Int64 // nanoseconds since processStart
 	// breaker is nil in a node.
 	breaker *circuitBreaker
+	// prefixesWithoutDeleted is the set of the prefixes of several pages in which [Store.ListDeleted] has found nothing.
+	prefixesWithoutDeleted sync.Map
 }
 
 func (e *endpoint) recordSuccess() { e.failureCount.Store(0) }

@@ -25,6 +25,8 @@ type headerRecorder struct {
 	hasDeleteMarkers atomic.Bool
 	// canEraseVersions is set if the endpoint permitted the last deletion of versions.
 	canEraseVersions atomic.Bool
+	// lacksVersioning is set once the endpoint has answered a listing of versions with 501. Such a service may still send version IDs.
+	lacksVersioning atomic.Bool
 }
 
 func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -39,6 +41,9 @@ func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error
 			versionID := response.Header.Get("X-Amz-Version-Id")
 			r.isVersioned.Store(versionID != "" && versionID != "null")
 		}
+	}
+	if err == nil && response.StatusCode == http.StatusNotImplemented && request.URL.Query().Has("versions") {
+		r.lacksVersioning.Store(true)
 	}
 	return response, err
 }
@@ -65,8 +70,10 @@ func (s *Store) ListReleases() map[string]string {
 }
 
 func (r *headerRecorder) mayHaveVersions() bool {
-	return r.isVersioned.Load() || r.hasDeleteMarkers.Load()
+	return r.isVersioned.Load() && !r.lacksVersioning.Load() || r.hasDeleteMarkers.Load()
 }
+
+func (r *headerRecorder) recordDeleteMarker() { r.hasDeleteMarkers.Store(true) }
 
 func (r *headerRecorder) retainsVersions() bool {
 	return r.mayHaveVersions() && !r.canEraseVersions.Load()

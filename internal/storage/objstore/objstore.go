@@ -82,6 +82,8 @@ type Store struct {
 	lookUpZones   func(context.Context) (map[string]string, error)
 	recordedZones *atomic.Value
 	clusterZones  *atomic.Pointer[ClusterZones]
+	// jobRunner is nil if jobs run in this process.
+	jobRunner JobRunner
 }
 
 // NewStore returns a store that keeps min(copyCount, len(endpoints)) copies of each object.

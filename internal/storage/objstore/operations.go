@@ -172,43 +172,6 @@ func (s *Store) Stat(ctx context.Context, location, name string) (size int64, er
 	return size, nil
 }
 
-// List calls visit for each object at location whose name has the prefix, in name order. It stops
-// at the first error of visit and returns it.
-func (s *Store) List(ctx context.Context, location, prefix string, visit func(Info) error) error {
-	e, err := s.findEndpoint(location)
-	if err != nil {
-		return err
-	}
-	for token := ""; ; {
-		var page []Info
-		var nextToken string
-		err := e.retry(ctx, 0, func(ctx context.Context, _ *transfer) (err error) {
-			page, nextToken, err = e.Backend.List(ctx, prefix, token)
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("list prefix %q: %w", prefix, err)
-		}
-		for _, info := range page {
-			if err := visit(info); err != nil {
-				return err
-			}
-		}
-		if token = nextToken; token == "" {
-			return nil
-		}
-	}
-}
-
-// ListNames returns the sorted names of the objects at location that have the prefix.
-func (s *Store) ListNames(ctx context.Context, location, prefix string) (names []string, err error) {
-	err = s.List(ctx, location, prefix, func(info Info) error {
-		names = append(names, info.Name)
-		return nil
-	})
-	return names, err
-}
-
 // Delete removes the object from the given locations, or from every endpoint if there are none. A
 // missing object is not an error. One endpoint's failure does not stop the deletion on the others.
 func (s *Store) Delete(ctx context.Context, name string, locations ...string) error {

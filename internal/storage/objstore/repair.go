@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 // copyChunkSize is the size of each read of a copy, and so the memory that the copy needs.
@@ -20,10 +22,16 @@ type RangeChecksum struct {
 	Checksum     uint32
 }
 
-// copyObject writes the object, as stored at the location source, to the location target, unless it fails one of
-// checksums. The bytes pass through a temporary file.
-func (s *Store) copyObject(ctx context.Context, name, source, target string, checksums []RangeChecksum) (err error) {
-	targetEndpoint, err := s.findEndpoint(target)
+// copyObject writes the object, as stored at the location source, to the location target, unless it fails one of checksums.
+func (s *Store) copyObject(ctx context.Context, name, source, target string, checksums []RangeChecksum) error {
+	_, err := s.submitJob(ctx, &Job{Kind: JobCopy, Name: name, Location: source, Target: target, Checksums: checksums})
+	return err
+}
+
+// runCopyJob passes the bytes through a temporary file.
+func (s *Store) runCopyJob(ctx context.Context, job *Job) (err error) {
+	name, source := job.Name, job.Location
+	targetEndpoint, err := s.findEndpoint(job.Target)
 	if err != nil {
 		return err
 	}
@@ -43,7 +51,8 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 	hash := crc32c.New()
 	output := io.MultiWriter(file, hash)
 	buffer := make([]byte, min(size, copyChunkSize))
-	for offset := int64(0); offset < size; offset += copyChunkSize {
+	for offset, start := int64(0), time.Now(); offset < size; offset += copyChunkSize {
+		waitForRate(ctx, start, offset, job.BytesPerSecond)
 		chunk := buffer[:min(size-offset, copyChunkSize)]
 		if err := s.ReadCopyInto(ctx, source, name, offset, chunk); err != nil {
 			return err
@@ -52,7 +61,7 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 			return fmt.Errorf("copy object %s: %w", name, err)
 		}
 	}
-	for _, expected := range checksums {
+	for _, expected := range job.Checksums {
 		rangeHash := crc32c.New()
 		if _, err := io.CopyN(rangeHash, io.NewSectionReader(file, expected.Offset, expected.Size), expected.Size); err != nil {
 			return fmt.Errorf("copy object %s of %d bytes from location %s: read %+v: %w", name, size, source, expected, err)
@@ -62,12 +71,25 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 		}
 	}
 	err = targetEndpoint.retry(ctx, size, func(ctx context.Context, progress *transfer) error {
-		return targetEndpoint.Backend.Put(markAsRepair(ctx), name, uploadBody{file, progress}, size, hash.Sum32())
+		start := time.Now()
+		body := copyReader(func(offset int64, buffer []byte) error {
+			waitForRate(ctx, start, offset, job.BytesPerSecond)
+			_, err := file.ReadAt(buffer, offset)
+			return err
+		})
+		return targetEndpoint.Backend.Put(markAsRepair(ctx), name, uploadBody{body, progress}, size, hash.Sum32())
 	})
 	if err != nil {
 		return fmt.Errorf("copy object %s from location %s: %w", name, source, err)
 	}
 	return nil
+}
+
+// waitForRate sleeps until a transfer that began at start is due to have moved byteCount bytes. A rate of 0 is no limit.
+func waitForRate(ctx context.Context, start time.Time, byteCount int64, bytesPerSecond float64) {
+	if bytesPerSecond > 0 {
+		retry.Sleep(ctx, time.Until(start.Add(time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)))))
+	}
 }
 
 // Repair copies an object until it has CopyCount copies, in two zones if possible, and returns their sorted locations.

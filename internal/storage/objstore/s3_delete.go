@@ -81,7 +81,7 @@ func (b *s3Backend) deleteListedVersions(ctx context.Context, name string) error
 
 // ListDeleted implements [VersionedBackend]. token is a key and a version ID, separated by a NUL.
 func (b *s3Backend) ListDeleted(ctx context.Context, prefix, token string) (names []string, nextToken string, err error) {
-	if b.GetRelease() != "" { // The object-store role has no versioning.
+	if b.GetRelease() != "" || b.lacksVersioning.Load() { // The object-store role has no versioning.
 		return nil, "", nil
 	}
 	input := &s3.ListObjectVersionsInput{Bucket: b.bucket, Prefix: &prefix}

@@ -24,15 +24,12 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 	var failures []error
 	readErrors := map[string]error{}
 	for _, location := range object.Locations {
-		reader := copyReader(func(offset int64, buffer []byte) error {
-			return s.ReadCopyInto(ctx, location, object.Name, offset, buffer)
-		})
-		switch isIntact, err := checkRanges(io.NewSectionReader(reader, 0, size), checksums); {
+		switch result, err := s.submitJob(ctx, &Job{Kind: JobVerify, Name: object.Name, Location: location, Size: size, Checksums: checksums}); {
 		case errors.Is(err, ErrNotFound): // The object may have been collected.
 			failures = append(failures, err)
 		case err != nil:
 			readErrors[location] = err
-		case isIntact:
+		case result.IsIntact:
 			source = location
 		default:
 			corrupt = append(corrupt, location)
@@ -53,6 +50,13 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 		failures = append(failures, s.copyObject(ctx, object.Name, source, location, checksums))
 	}
 	return append(corrupt, replaced...), errors.Join(failures...)
+}
+
+func (s *Store) runVerifyJob(ctx context.Context, job *Job) (isIntact bool, err error) {
+	reader := copyReader(func(offset int64, buffer []byte) error {
+		return s.ReadCopyInto(ctx, job.Location, job.Name, offset, buffer)
+	})
+	return checkRanges(io.NewSectionReader(reader, 0, job.Size), job.Checksums)
 }
 
 // copyReader fills a buffer with the bytes of one copy from an offset.

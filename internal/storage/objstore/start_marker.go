@@ -11,7 +11,12 @@ import (
 const StartMarkerPrefix = "starts/"
 
 // ListStartMarkers returns the start markers at location. It hedges, so that a short timeout shows whether location is reachable.
-func (s *Store) ListStartMarkers(ctx context.Context, location string) (names []string, err error) {
+func (s *Store) ListStartMarkers(ctx context.Context, location string) ([]string, error) {
+	return s.listHedged(ctx, location, StartMarkerPrefix)
+}
+
+// listHedged lists a prefix that has few objects, in this process.
+func (s *Store) listHedged(ctx context.Context, location, prefix string) (names []string, err error) {
 	e, err := s.findEndpoint(location)
 	if err != nil {
 		return nil, err
@@ -21,7 +26,7 @@ func (s *Store) ListStartMarkers(ctx context.Context, location string) (names []
 		attempt: func(ctx context.Context, e *endpoint, _ *transfer, _ bool) (func(), error) {
 			var found []string
 			for token := ""; ; {
-				page, nextToken, err := e.Backend.List(ctx, StartMarkerPrefix, token)
+				page, nextToken, err := e.Backend.List(ctx, prefix, token)
 				if errors.Is(err, errRejected) {
 					err = e.checkExternalService(ctx, err)
 				}
