@@ -22,14 +22,17 @@ func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
 		var ingest, panels, freshness float64
 		for start := p.start; p.end.Sub(start) > judgedInterval/2; start = start.Add(judgedInterval) {
 			part := r.Summarize(quiet, start, start.Add(min(judgedInterval, p.end.Sub(start))))
-			ingest, panels, freshness = max(ingest, part.Ingest.P99), max(panels, part.Panels.P99), max(freshness, part.Freshness.P99)
+			ingest, panels = max(ingest, part.Ingest.P99), max(panels, part.Panels.P99)
+			if !r.quorumLoss.Load().containsTime(start) {
+				freshness = max(freshness, part.Freshness.P99)
+			}
 		}
 		whole := r.Summarize(quiet, p.start, p.end)
 		addGate(p.name+": ingest p99, ms", ingest, promisedIngest)
 		addGate(p.name+": throttled attempts and failed requests", float64(whole.ThrottledAttempts+whole.Ingest.FailureCount), 0)
 		addGate(p.name+": panel p99, ms", panels, maxPanelLatency)
 		addGate(p.name+": failed panels", float64(whole.Panels.FailureCount), 0)
-		if !p.lacksQuorum {
+		if p.name != noQuorum {
 			addGate(p.name+": freshness p99, ms", freshness, promisedFreshness.Seconds()*1e3)
 		}
 	}

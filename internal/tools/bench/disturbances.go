@@ -18,6 +18,7 @@ const (
 	spikeRampTime                         = 2 * time.Second
 	// Every failingWriterStride-th writer is killed or paused.
 	failingWriterStride = 3
+	noQuorum            = "no quorum"
 )
 
 // disturbance is one period of the main job with --disturbances.
@@ -25,8 +26,6 @@ type disturbance struct {
 	name string
 	// run disturbs the cluster until end. It returns the time from which the period is judged.
 	run func(ctx context.Context, end time.Time) (time.Time, error)
-	// lacksQuorum exempts the period from the gate on freshness.
-	lacksQuorum bool
 }
 
 // disturbanceRun holds the tenants that disturb the others, and the periods that have passed.
@@ -41,7 +40,7 @@ type disturbanceRun struct {
 
 type judgedPeriod struct {
 	period
-	disturbance
+	name string
 }
 
 func (d *Driver) newDisturbanceRun(ctx context.Context, target Target) (*disturbanceRun, error) {
@@ -64,7 +63,7 @@ func (r *disturbanceRun) listDisturbances() []disturbance {
 			return time.Now(), r.target.pauseNodes(ctx, zone, end)
 		}}, disturbance{name: "zone back", run: wait})
 	}
-	return append(all, disturbance{name: "no quorum", run: r.runWithoutQuorum, lacksQuorum: true}, disturbance{name: "quorum back", run: wait})
+	return append(all, disturbance{name: noQuorum, run: r.runWithoutQuorum}, disturbance{name: "quorum back", run: wait})
 }
 
 func (r *disturbanceRun) getDuration() time.Duration {
@@ -77,6 +76,10 @@ func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
 	defer searches.Wait()
 	retry.Sleep(ctx, time.Until(start))
 	searches.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
+	// The loss of quorum also delays what was sent in the interval before it.
+	lossIndex := slices.IndexFunc(r.listDisturbances(), func(d disturbance) bool { return d.name == noQuorum })
+	lossStart := start.Add(time.Duration(lossIndex) * r.config.Disturbances)
+	r.quorumLoss.Store(&period{lossStart.Add(-judgedInterval), lossStart.Add(r.config.Disturbances)})
 	end := start
 	for _, current := range r.listDisturbances() {
 		end = end.Add(r.config.Disturbances)
@@ -84,7 +87,8 @@ func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
 		if err != nil {
 			return err
 		}
-		r.periods = append(r.periods, judgedPeriod{period{judgedStart, end}, current})
+		// The panels of the last second may still run when the next disturbance starts.
+		r.periods = append(r.periods, judgedPeriod{period{judgedStart, end.Add(-maxPanelLatency * time.Millisecond)}, current.name})
 		retry.Sleep(ctx, time.Until(end))
 	}
 	r.archive.scans.Wait()
@@ -123,6 +127,5 @@ func (r *disturbanceRun) runNewWorkers(ctx context.Context, end time.Time) (time
 // runWithoutQuorum pauses a majority of the metastore. Panels allow stale snapshots meanwhile.
 func (r *disturbanceRun) runWithoutQuorum(ctx context.Context, end time.Time) (time.Time, error) {
 	start, members := time.Now(), r.target.listNodeNames("metastore")
-	r.quorumLoss.Store(&period{start, end})
-	return start, r.target.pauseNodes(ctx, slices.Clone(members[:len(members)/2+1]), end)
+	return start, r.target.pauseNodes(ctx, members[:len(members)/2+1], end)
 }

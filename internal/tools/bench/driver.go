@@ -50,7 +50,7 @@ type Driver struct {
 	newestSnapshot atomic.Int64
 	// lastVerifiedNumber is the highest request number that verifyBeforeExpiry has checked.
 	lastVerifiedNumber atomic.Int64
-	// quorumLoss is nil, or the period in which the driver keeps the metastore from a quorum.
+	// quorumLoss is nil, or the period whose requests meet a metastore without quorum.
 	quorumLoss atomic.Pointer[period]
 	// runningProbes is a set of *Request.
 	runningProbes sync.Map
@@ -159,7 +159,7 @@ func (d *Driver) query(ctx context.Context, c *client.Client, t *Tenant, request
 // freshness after the quorum's return, in which the events of the outage become visible.
 func (d *Driver) isStaleAllowed(scheduled time.Time) bool {
 	loss := d.quorumLoss.Load()
-	return d.config.AllowStale || loss != nil && scheduled.Before(loss.end.Add(promisedFreshness))
+	return d.config.AllowStale || loss != nil && period{loss.start, loss.end.Add(promisedFreshness)}.containsTime(scheduled)
 }
 
 func (d *Driver) pickGateway() *client.Client {
