@@ -10,7 +10,8 @@ import { formatValue } from '../lib/format.js';
 import { copyLink, formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { createSignalSource, runPeriodically, waitFor } from '../lib/schedule.js';
 import { canEditDashboards } from '../lib/session.js';
-import { formatTime, resolveRange } from '../lib/time.js';
+import { formatTime } from '../lib/time.js';
+import { resolveAlignedRange } from '../search/run.js';
 import { buildCountSql } from '../search/statement.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
 import { createPanel } from './panel.js';
@@ -135,7 +136,7 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
 
   /** Starts every panel that is not still running, so that a slow one does not delay the others. */
   async function refreshPanels() {
-    const interval = resolveRange(range);
+    const interval = resolveAlignedRange(range);
     for (const panel of panels) {
       if (runningPanels.has(panel)) {
         panel.markOverdue();
@@ -151,7 +152,7 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
   }
 
   function copyShownLink() {
-    copyLink(listShownResults().at(-1)?.interval ?? resolveRange(range));
+    copyLink(listShownResults().at(-1)?.interval ?? resolveAlignedRange(range));
   }
 
   function addPanel() {

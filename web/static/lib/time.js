@@ -66,10 +66,10 @@ export function convertToRange(interval) {
   return { from: start, to: end };
 }
 
-/** Returns the smallest round duration that divides interval into at most maxCount steps.
+/** Returns the smallest round duration that divides interval into at most maxCount whole steps.
  * @param {Interval} interval @param {number} maxCount */
 export function chooseStepMs({ startMs, endMs }, maxCount) {
-  return stepsMs.find((stepMs) => (endMs - startMs) / stepMs <= maxCount) ?? stepsMs[stepsMs.length - 1];
+  return stepsMs.find((stepMs) => Math.floor((endMs - startMs) / stepMs) <= maxCount) ?? stepsMs[stepsMs.length - 1];
 }
 
 /** Returns what to add to timeMs to get the wall-clock time of the display zone. @param {number} timeMs */

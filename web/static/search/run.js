@@ -1,8 +1,16 @@
 /** @import { QueryResult } from '../lib/api.js' */
-/** @import { Interval } from '../lib/time.js' */
+/** @import { Interval, TimeRange } from '../lib/time.js' */
 import { ApiError, runQuery } from '../lib/api.js';
 import { describeColumns, hasTimeCondition } from '../lib/sql.js';
-import { chooseStepMs, convertToBounds, convertToRange, formatRange } from '../lib/time.js';
+import {
+  chooseStepMs,
+  convertToBounds,
+  convertToRange,
+  formatRange,
+  parseDuration,
+  removeNowPrefix,
+  resolveRange,
+} from '../lib/time.js';
 import { expandInterval } from './statement.js';
 
 /** wholeInterval is the part of the range whose events had all become visible.
@@ -13,6 +21,15 @@ const maxBucketCount = 120;
 /** Returns the value of $interval. @param {Interval} interval */
 export function getBucketMs(interval) {
   return chooseStepMs(interval, maxBucketCount);
+}
+
+/** Returns the interval of a dashboard's refresh. A start that moves with the clock is rounded down to a bucket, so that the first bucket
+ * is whole, and the server can answer it from stored aggregates. @param {TimeRange} range */
+export function resolveAlignedRange(range, nowMs = Date.now()) {
+  const interval = resolveRange(range, nowMs);
+  if (!parseDuration(removeNowPrefix(range.from))) return interval;
+  const bucketMs = getBucketMs(interval);
+  return { ...interval, startMs: Math.floor(interval.startMs / bucketMs) * bucketMs };
 }
 
 /** Makes the position of an error refer to the text that the user wrote, instead of the generated statement.
