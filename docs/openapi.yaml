@@ -149,7 +149,21 @@ paths:
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
       responses:
-        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}}
+        "200":
+          description: The complete result, or a stream if the request has progress or partial_results.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}
+            application/x-ndjson: {schema: {type: string, description: "Any number of QueryUpdate lines, and then one QueryResponse or StreamError."}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the tenant's running and recent queries.
+      tags: [query]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/QueryList"}}}}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
@@ -731,6 +745,9 @@ components:
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
         annotate: {type: boolean, description: Return annotations.}
+        params: {type: object, additionalProperties: {nullable: true}, description: "The value of each $name in sql: a string, a number, a boolean or null."}
+        progress: {type: boolean, description: Stream the progress before the result.}
+        partial_results: {type: boolean, description: Stream the progress and the result so far.}
     QueryResponse:
       type: object
       required: [columns, rows, stats]
@@ -743,17 +760,78 @@ components:
         stats: {$ref: "#/components/schemas/QueryStats"}
     QueryStats:
       type: object
-      required: [snapshot, stale, lag_seconds, rows_scanned, bytes_read, elapsed_ms, files_scanned, files_cached, object_reads]
+      required: [id, snapshot, stale, lag_seconds, rows_scanned, bytes_read, elapsed_ms, queued_ms, throttled_ms, cpu_ms, files_scanned, files_cached, object_reads]
       properties:
+        id: {type: string, description: "The query's ID in /v1/queries, or that of the first if the reply took several."}
         snapshot: {type: integer, format: int64}
         stale: {type: boolean}
         lag_seconds: {type: number, nullable: true, description: "The snapshot has every event that was acknowledged more than this long before the request. Null if unknown."}
         rows_scanned: {type: integer, format: int64}
         bytes_read: {type: integer, format: int64}
         elapsed_ms: {type: number}
+        queued_ms: {type: number, description: The wait for a query slot and for the admission of a scan.}
+        throttled_ms: {type: number, description: The wait for query_read_bytes_per_second.}
+        cpu_ms: {type: number, description: The CPU time of scans and merges on all workers.}
         files_scanned: {type: integer, format: int64}
         files_cached: {type: integer, format: int64}
         object_reads: {type: integer, format: int64}
+    QueryStatus:
+      type: object
+      required: [id, state, started_at, elapsed_ms, queued_ms, throttled_ms, cpu_ms, progress]
+      properties:
+        id: {type: string}
+        sql: {type: string, description: "The first 2,000 characters. A QueryUpdate omits it."}
+        state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
+        started_at: {type: string, format: date-time}
+        elapsed_ms: {type: number}
+        queued_ms: {type: number}
+        throttled_ms: {type: number}
+        cpu_ms: {type: number}
+        progress:
+          type: object
+          description: "The files that the query has to cover, and their events. A file is done once it was scanned, answered from a cache or skipped."
+          properties:
+            files_done: {type: integer, format: int64}
+            files_total: {type: integer, format: int64}
+            rows_done: {type: integer, format: int64}
+            rows_total: {type: integer, format: int64}
+            rows_scanned: {type: integer, format: int64}
+            bytes_read: {type: integer, format: int64}
+        error: {$ref: "#/components/schemas/Error/properties/error"}
+    QueryList:
+      type: object
+      required: [queries]
+      properties:
+        queries: {type: array, items: {$ref: "#/components/schemas/QueryStatus"}, description: "The unfinished queries and then the finished ones, each from the latest start on."}
+        unreachable: {type: array, items: {type: string}, description: The query workers that did not answer.}
+    QueryUpdate:
+      allOf:
+        - {$ref: "#/components/schemas/QueryStatus"}
+        - type: object
+          required: [partial]
+          properties:
+            partial: {type: boolean, enum: [true]}
+            result:
+              type: object
+              description: The answer over the files that are done. It is sent when it has changed, and replaces earlier ones.
+              required: [columns, rows]
+              properties:
+                columns: {type: array, items: {type: string}}
+                rows: {type: array, items: {type: array, items: {nullable: true}}}
+                annotations: {type: array, items: {$ref: "#/components/schemas/Annotation"}}
+                covered:
+                  type: object
+                  description: A range all of whose events the result includes. A missing bound is open.
+                  properties:
+                    start: {type: string, format: date-time}
+                    end: {type: string, format: date-time}
+    StreamError:
+      type: object
+      required: [error, status]
+      properties:
+        error: {$ref: "#/components/schemas/Error/properties/error"}
+        status: {type: integer, description: The status that an ordinary reply would have had.}
+        retry_after_seconds: {type: integer}
     FieldsRequest:
       type: object
       properties:

@@ -36,6 +36,12 @@ type QueryRequest struct {
 	Cursor string `json:"cursor,omitempty"`
 	// Annotate requests QueryResponse.Annotations.
 	Annotate bool `json:"annotate,omitempty"`
+	// Params has the value of each $name in SQL: a string, a number, a boolean or null.
+	Params map[string]json.RawMessage `json:"params,omitempty"`
+	// Progress asks for a streamed reply, in which QueryUpdate lines precede the QueryResponse. PartialResults implies it, and adds
+	// the result so far to them.
+	Progress       bool `json:"progress,omitempty"`
+	PartialResults bool `json:"partial_results,omitempty"`
 }
 
 // QueryResponse is the reply to POST /v1/query.
@@ -54,14 +60,17 @@ type QueryResponse struct {
 
 // QueryStats describes the snapshot that a read used and the work that it did.
 type QueryStats struct {
-	Snapshot int64 `json:"snapshot"`
-	Stale    bool  `json:"stale"`
+	// ID is that in GET /v1/queries. For a reply that took several queries, it is that of the first.
+	ID       string `json:"id"`
+	Snapshot int64  `json:"snapshot"`
+	Stale    bool   `json:"stale"`
 	// LagSeconds is nil if it is unknown. The snapshot has every event that was acknowledged more than LagSeconds before the request.
 	LagSeconds *float64 `json:"lag_seconds"`
 	// RowsScanned and BytesRead exclude files whose partial result was cached.
 	RowsScanned int64   `json:"rows_scanned"`
 	BytesRead   int64   `json:"bytes_read"`
 	ElapsedMS   float64 `json:"elapsed_ms"`
+	QueryTimes
 	// FilesScanned counts the files that were opened, and FilesCached those answered from the result cache.
 	FilesScanned int64 `json:"files_scanned"`
 	FilesCached  int64 `json:"files_cached"`

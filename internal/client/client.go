@@ -140,6 +140,8 @@ type call struct {
 	retryHeader http.Header
 	// timeout limits each attempt. 0 means no limit.
 	timeout time.Duration
+	// readBody, if set, replaces io.ReadAll for the body of a 2xx reply.
+	readBody func(io.Reader) ([]byte, error)
 }
 
 // isRepeatable reports whether a second attempt beside an abandoned one has the same result as one attempt.
@@ -249,6 +251,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, apiCall call) ([]
 	c.hasReply.Store(true)
 	if reply.StatusCode/100 != 2 {
 		return nil, readError(reply)
+	}
+	if apiCall.readBody != nil {
+		return apiCall.readBody(reply.Body)
 	}
 	return io.ReadAll(reply.Body)
 }

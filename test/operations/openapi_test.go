@@ -152,6 +152,8 @@ func (c *apiChecker) checkDataOperations(key string) {
 
 	require.Contains(c.t, c.call(200, key, "POST /v1/query", `{"sql": "SELECT _time, message, tags FROM logs ORDER BY _time LIMIT 3", "no_cache": true}`), "next_cursor")
 	require.Contains(c.t, c.call(400, key, "POST /v1/query", `{"sql": "SELECT FROM"}`)["error"], "position")
+	c.call(200, key, "POST /v1/query", `{"sql": "SELECT $a, $b", "params": {"a": 1, "b": null}, "partial_results": true}`)
+	require.NotEmpty(c.t, c.call(200, key, "GET /v1/queries", "")["queries"])
 	c.call(503, key, "POST /v1/query", `{"sql": "SELECT 1 FROM logs", "min_snapshot": 1000000000000, "allow_stale": true}`)
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/fields", `{"table": "logs", "start": "2020-01-01T00:00:00Z"}`)["fields"])
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/fields/values", `{"field": "message", "limit": 5, "where": "true"}`)["values"])

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
@@ -37,9 +38,10 @@ func (c *Config) Validate() error {
 	return nil
 }
 
-// Querier runs a query on the tenant's coordinator.
+// Querier runs and lists queries on the tenant's coordinator.
 type Querier interface {
 	Query(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error)
+	ListQueries(ctx context.Context, owner tenant.Ref) api.QueryList
 }
 
 // API serves the endpoints that need the read scope. Each of them becomes one or more SQL

@@ -21,7 +21,7 @@ const (
 )
 
 // queryCursor is the state that a client carries from one page to the next. Its encoding is
-// authenticated together with the tenant incarnation, the SQL text and the time range, so it is
+// authenticated together with the tenant incarnation, the SQL text, its parameters and the time range, so it is
 // valid on any gateway but for no other tenant or query.
 type queryCursor struct {
 	// Now is the value of now() on the first page.
@@ -60,6 +60,9 @@ func (q *API) computeCursorTag(request *queryclient.Request, payload []byte) []b
 			scope = fmt.Append(scope, *bound)
 		}
 		scope = append(scope, ';')
+	}
+	if len(request.Query.NamedParameters) > 0 {
+		scope = fmt.Appendf(scope, "%q", request.Query.NamedParameters) // It sorts the names.
 	}
 	mac := hmac.New(sha256.New, q.cursorKey)
 	mac.Write(scope)

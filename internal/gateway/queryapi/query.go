@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
@@ -29,6 +30,9 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	}
 	request, err := newQueryRequest(caller, body.SQL, body.TimeRange, body.ReadOptions)
 	if err != nil {
+		return err
+	}
+	if err := setParameters(request, body.Params); err != nil {
 		return err
 	}
 	if body.Cursor != "" {
@@ -48,11 +52,40 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err := q.expandPosition(r.Context(), request, memory); err != nil {
 		return err
 	}
-	response, err := q.runQuery(r.Context(), request, memory)
-	if err != nil {
-		return err
+	if body.Progress || body.PartialResults {
+		stream := &queryStream{w: w, memory: memory, annotates: body.Annotate}
+		defer stream.stopUpdates()
+		request.OnProgress, request.AcceptsPartials = stream.writeUpdate, body.PartialResults
+		return stream.finish(q.computeReply(r.Context(), request, memory, body.Annotate, start))
 	}
+	parts, err := q.computeReply(r.Context(), request, memory, body.Annotate, start)
+	if err == nil {
+		writeQueryReply(w, parts...)
+	}
+	return err
+}
 
+// setParameters binds the names in the statement of request to values.
+func setParameters(request *queryclient.Request, values map[string]json.RawMessage) error {
+	if request.Query.HasNamedParameters = true; len(values) > 0 {
+		// An earlier release reads $name as a field.
+		request.Query.NamedParameters, request.MinCoordinatorVersion = map[string]string{}, release.ClusterVersion3
+	}
+	for name, text := range values {
+		if _, err := plan.ParseNamedParameter(string(text)); err != nil {
+			return apierror.New(apierror.Invalid, codeInvalidQueryRequest, `%.60q in "params": %v`, name, err)
+		}
+		request.Query.NamedParameters[name] = string(text)
+	}
+	return nil
+}
+
+// computeReply runs request, and returns the parts whose concatenation is the api.QueryResponse.
+func (q *API) computeReply(ctx context.Context, request *queryclient.Request, memory *replyMemory, annotates bool, start time.Time) ([][]byte, error) {
+	response, err := q.runQuery(ctx, request, memory)
+	if err != nil {
+		return nil, err
+	}
 	// The rows are already JSON, so they are written between the other members without being parsed.
 	suffix := struct {
 		Annotations []api.Annotation `json:"annotations,omitempty"`
@@ -63,19 +96,18 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if position := response.Result.NextCursor; position != "" {
 		suffix.NextCursor = q.encodeCursor(request, queryCursor{Now: request.Query.Now, Position: plan.AbbreviateCursor(position), Snapshot: response.Snapshot})
 	}
-	if body.Annotate {
+	if annotates {
 		if suffix.Annotations, err = annotateRows(response); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	columnsJSON, columnsErr := json.Marshal(response.Result.Columns)
 	suffixJSON, suffixErr := json.Marshal(suffix)
 	if err := errors.Join(columnsErr, suffixErr); err != nil {
-		return fmt.Errorf("encode query reply: %w", err)
+		return nil, fmt.Errorf("encode query reply: %w", err)
 	}
 	suffixJSON[0] = ','
-	writeQueryReply(w, []byte(`{"columns":`), columnsJSON, []byte(`,"rows":`), response.Result.Rows, suffixJSON)
-	return nil
+	return [][]byte{[]byte(`{"columns":`), columnsJSON, []byte(`,"rows":`), response.Result.Rows, suffixJSON}, nil
 }
 
 // runQuery sends request, and charges the response to memory.
@@ -116,7 +148,7 @@ func newQueryRequest(caller auth.Caller, sql string, timeRange api.TimeRange, op
 
 // summarizeQueries adds up the statistics of the queries behind one reply, and reports their oldest snapshot and largest lag.
 func summarizeQueries(start time.Time, responses ...*queryclient.Response) api.QueryStats {
-	stats := api.QueryStats{Snapshot: responses[0].Snapshot, LagSeconds: new(0.0), ElapsedMS: float64(time.Since(start).Microseconds()) / 1000}
+	stats := api.QueryStats{ID: responses[0].ID, Snapshot: responses[0].Snapshot, LagSeconds: new(0.0), ElapsedMS: float64(time.Since(start).Microseconds()) / 1000}
 	for _, response := range responses {
 		stats.Snapshot = min(stats.Snapshot, response.Snapshot)
 		stats.Stale = stats.Stale || response.IsStale
@@ -125,6 +157,9 @@ func summarizeQueries(start time.Time, responses ...*queryclient.Response) api.Q
 		} else if stats.LagSeconds != nil {
 			*stats.LagSeconds = max(*stats.LagSeconds, float64(response.Lag.Milliseconds()+1)/1000)
 		}
+		stats.QueuedMS += response.Times.QueuedMS
+		stats.ThrottledMS += response.Times.ThrottledMS
+		stats.CPUMS += response.Times.CPUMS
 		stats.RowsScanned += response.Stats.Scan.RowsScanned
 		stats.BytesRead += response.Stats.Scan.BytesRead
 		stats.FilesScanned += response.Stats.FilesScanned

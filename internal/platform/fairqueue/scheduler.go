@@ -50,6 +50,8 @@ type Job struct {
 	tenant    string
 	weight    float64
 	served    float64
+	// untakenCost is the cost of the slots that were released since the last TakeCost.
+	untakenCost float64
 	// rank is nil unless the job is from NewRankedJob.
 	rank *atomic.Int64
 	// waiterCount is the job's part of its flow's waiters.
@@ -111,6 +113,14 @@ func (j *Job) HasBurstCredit() bool {
 	defer s.mutex.Unlock()
 	f := s.queue.FindFlow(j.tenant)
 	return f == nil || s.hasBurstCreditLocked(f)
+}
+
+// TakeCost returns the cost of the job's slots that were released since the last call.
+func (j *Job) TakeCost() (cost float64) {
+	j.scheduler.mutex.Lock()
+	defer j.scheduler.mutex.Unlock()
+	cost, j.untakenCost = j.untakenCost, 0
+	return cost
 }
 
 // Acquire blocks until the job is granted a slot or ctx ends.
@@ -254,6 +264,7 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	s.freeCount++
 	s.queue.ChargeCost(slot.flow, cost-slot.estimate)
 	slot.job.served += cost - slot.estimate
+	slot.job.untakenCost += cost
 	slot.flow.State.meanCost += smoothing * (cost - slot.flow.State.meanCost)
 	s.meanCost += smoothing * (cost - s.meanCost)
 }

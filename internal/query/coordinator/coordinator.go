@@ -63,6 +63,8 @@ type Dependencies struct {
 type Coordinator struct {
 	dependencies Dependencies
 	tenants      tenantStates
+	running      runningQueries
+	history      queryHistory
 	recentPlans  *cache.Cache[plan.CacheKey, *recentPlan]
 	placements   placementCache
 	tails        sharedTails
@@ -73,6 +75,8 @@ type Coordinator struct {
 func New(dependencies Dependencies) *Coordinator {
 	return &Coordinator{
 		dependencies: dependencies,
+		running:      runningQueries{queries: map[tenant.Ref]map[*runningQuery]struct{}{}},
+		history:      newQueryHistory(),
 		recentPlans:  cache.New[plan.CacheKey, *recentPlan](recentPlanBytes),
 		placements:   newPlacementCache(),
 		tails:        sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
@@ -80,11 +84,8 @@ func New(dependencies Dependencies) *Coordinator {
 	}
 }
 
-// Query runs a query. It stops when ctx is cancelled.
-func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
-	if request.WaitForIngest {
-		return c.queryAfterIngest(ctx, *request)
-	}
+// admitQuery runs a query under its tenant's limits on concurrency and time.
+func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Request, progress *queryProgress) (response *queryclient.Response, err error) {
 	start := time.Now()
 	defer func() { c.metrics.recordQuery(time.Since(start), err) }()
 	limits := request.Tenant.Limits
@@ -95,7 +96,10 @@ func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (
 		}
 		defer state.tailSlots.finish()
 	}
-	if err := state.querySlots.admit(ctx, limits.QueryConcurrency, waitingPerSlot*(limits.QueryConcurrency+1)); err != nil {
+	err = progress.measureWait(queued, func() error {
+		return state.querySlots.admit(ctx, limits.QueryConcurrency, waitingPerSlot*(limits.QueryConcurrency+1))
+	})
+	if err != nil {
 		return nil, err
 	}
 	defer state.querySlots.finish()
@@ -105,17 +109,18 @@ func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (
 	timeout := time.Duration(limits.QueryTimeout)
 	queryCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err = c.runQuery(queryCtx, request, state)
+	response, err = c.runQuery(queryCtx, request, state, progress)
 	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
 		return nil, apierror.New(apierror.Invalid, CodeTimeout, "the query ran longer than its time limit of %v (query_timeout): narrow the time range", timeout)
 	}
 	return response, err
 }
 
-func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request, state *tenantState) (response *queryclient.Response, err error) {
+func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request, state *tenantState, progress *queryProgress) (response *queryclient.Response, err error) {
 	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text(), request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
+	defer func() { progress.addCPUTime(query.TakeCPUTime()) }()
 	compiled, err := query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
@@ -128,7 +133,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		if err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
+		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		if request.IsTail {
 			run.pinCommits(ctx, listing)
 			response, err = c.tails.executePoll(ctx, &run, listing)
@@ -153,6 +158,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		default:
 			return response, err
 		}
+		progress.restart()
 		c.metrics.restarts.WithLabelValues(apierror.From(err).Code).Inc()
 	}
 }

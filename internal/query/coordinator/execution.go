@@ -31,7 +31,10 @@ type execution struct {
 	request     *queryclient.Request
 	plan        *plan.Plan
 	tenant      *tenantState
-	lowMemory   bool
+	// progress is nil for a background scan. scanProgress is set by trackFiles.
+	progress     *queryProgress
+	scanProgress *scanProgress
+	lowMemory    bool
 	// maySubstitute allows a refresh to read the inputs of a compaction instead of its outputs, which are then substitutedFiles.
 	maySubstitute    bool
 	substitutedFiles []catalogclient.File
@@ -67,6 +70,7 @@ func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing)
 	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id, e.request.Class)
 	defer e.query.Close()
 	defer e.query.RecoverPanic(&err)
+	defer func() { e.progress.addCPUTime(e.query.TakeCPUTime()) }()
 	e.thread = e.query.NewThread()
 	if e.hasStages() {
 		return e.executeStages(ctx, listing)
@@ -89,7 +93,11 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		}
 	}
 	if rowCount >= minScanRows && history == nil && e.request.Class == queryclient.ClassClient {
-		release, err := e.query.AdmitScan(ctx)
+		var release func()
+		err := e.progress.measureWait(queued, func() (err error) {
+			release, err = e.query.AdmitScan(ctx)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -106,10 +114,12 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		files = e.substituteInputs(ctx, history, files)
 	}
 	newRowCount := history.countNewRows(files)
+	e.trackFiles(files)
 	schedule := e.createSchedule(files)
 	if err := e.runTasks(ctx, schedule, history != nil); err != nil {
 		return nil, err
 	}
+	e.scanProgress.finishSkippedFiles()
 	e.recordPlan(history, listing.Snapshot, newRowCount)
 	response := &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
@@ -191,6 +201,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	outcomes := make(chan taskOutcome, 1)
 	for {
 		neededRange := e.executor.GetNeededRange()
+		partialTimer := e.scanProgress.publishIfDue(ctx)
 		for task := schedule.startTask(neededRange); task != nil; {
 			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !e.isRepeated && !e.lowMemory && !task.isProbe)}
 			run := func() {
@@ -203,7 +214,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 				case <-ctx.Done():
 				}
 			}
-			if task = schedule.startTask(neededRange); schedule.runningCount == 1 {
+			if task = schedule.startTask(neededRange); schedule.runningCount == 1 && partialTimer == nil {
 				run() // No other outcome can arrive meanwhile, so the channel has room.
 			} else {
 				running.Go(run)
@@ -215,6 +226,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-partialTimer:
 		case outcome := <-outcomes:
 			if outcome.err != nil {
 				return outcome.err
@@ -225,6 +237,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			if err := e.mergeResult(ctx, outcome.result); err != nil {
 				return err
 			}
+			e.scanProgress.finishFiles(outcome.task.files, outcome.result.DeferredFiles, outcome.result.Stats)
 			schedule.finishTask(outcome.task, outcome.result.DeferredFiles...)
 		}
 	}
@@ -241,8 +254,7 @@ func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Ta
 	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {
 		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
 	}
-	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
-	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
+	if err := e.chargeReads(ctx, 0); err != nil {
 		return nil, err
 	}
 	start := time.Now()
@@ -258,16 +270,33 @@ func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Ta
 	if err != nil {
 		if ctx.Err() != nil {
 			// Otherwise a client that disconnects before each result would read without limit.
-			_ = e.tenant.chargeReads(ctx, estimateReadBytes(task.Files, time.Since(start)), readRate)
+			_ = e.chargeReads(ctx, estimateReadBytes(task.Files, time.Since(start)))
 		}
 		return nil, err
 	}
+	e.progress.addCPUTime(result.CPUTime)
 	if byteCount := result.Stats.Scan.BytesRead; byteCount > 0 {
-		if err := e.tenant.chargeReads(ctx, byteCount, readRate); err != nil {
+		if err := e.chargeReads(ctx, byteCount); err != nil {
 			return nil, err
 		}
 	}
 	return result, e.query.Budget().Reserve(result.ComputeSize())
+}
+
+// chargeReads charges byteCount to the tenant's read rate, and waits while the tenant is over it.
+func (e *execution) chargeReads(ctx context.Context, byteCount int64) error {
+	debt := e.tenant.chargeReads(byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	if debt <= 0 {
+		return nil
+	}
+	return e.progress.measureWait(throttled, func() error {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(debt):
+			return nil
+		}
+	})
 }
 
 // estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the

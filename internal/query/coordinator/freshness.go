@@ -9,13 +9,13 @@ import (
 )
 
 // queryAfterIngest runs request on a snapshot that has every acknowledged event. The wait holds none of the tenant's slots.
-func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.Request) (*queryclient.Response, error) {
+func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.Request, progress *queryProgress) (*queryclient.Response, error) {
 	snapshot, err := c.dependencies.Catalog.WaitForIngest(ctx, request.Tenant.Ref())
 	if err != nil {
 		return nil, err
 	}
 	request.WaitForIngest, request.MinSnapshot = false, max(request.MinSnapshot, snapshot)
-	response, err := c.Query(ctx, &request)
+	response, err := c.admitQuery(ctx, &request, progress)
 	if err != nil {
 		return nil, err
 	}

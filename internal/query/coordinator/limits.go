@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"maps"
 	"math/bits"
 	"sync"
@@ -80,15 +79,16 @@ func (s *tenantState) isIdle() bool {
 	return s.querySlots.isIdle() && time.Now().After(s.readsPaidAt)
 }
 
-// chargeReads charges byteCount bytes that were read, and waits until the tenant is within its rate again.
+// chargeReads charges byteCount bytes that were read, and returns the time until the tenant is within its rate again.
 // The charge follows the read because pruning makes the number of bytes unknown before it.
-func (s *tenantState) chargeReads(ctx context.Context, byteCount, bytesPerSecond int64) error {
+func (s *tenantState) chargeReads(byteCount, bytesPerSecond int64) time.Duration {
 	// maxDebt keeps one large file from blocking a tenant for hours.
 	const maxDebt = 5 * time.Minute
 	if failpoint.IsSet("disable/admission") {
-		return nil
+		return 0
 	}
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now := time.Now()
 	debtSeconds := max(s.readsPaidAt.Sub(now), -readBurst).Seconds()
 	if debtSeconds > 0 {
@@ -97,16 +97,7 @@ func (s *tenantState) chargeReads(ctx context.Context, byteCount, bytesPerSecond
 	debtSeconds += float64(byteCount) / float64(bytesPerSecond)
 	debt := time.Duration(min(debtSeconds, maxDebt.Seconds()) * float64(time.Second))
 	s.readsPaidAt, s.readRate = now.Add(debt), bytesPerSecond
-	s.mutex.Unlock()
-	if debt <= 0 {
-		return nil
-	}
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(debt):
-		return nil
-	}
+	return debt
 }
 
 // updateShardSize returns the tenant's shard size for a query over byteCount bytes of files.

@@ -177,7 +177,7 @@ func (b *backgroundScans) runPrefetches(interval time.Duration) {
 		b.request.AfterSnapshot = h.scannedSnapshot
 		h.mutex.Unlock()
 		response, err := b.runScan(interval-interval/50-time.Since(start), func(ctx context.Context) (*queryclient.Response, error) {
-			return b.coordinator.runQuery(ctx, &b.request, b.tenant)
+			return b.coordinator.runQuery(ctx, &b.request, b.tenant, nil)
 		})
 		if err != nil {
 			break

@@ -29,13 +29,13 @@ func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *cluste
 		SendTask: newTaskSender(n.RPC, w).sendTask,
 		Metrics:  n.Metrics,
 	})
-	running := &runningQueries{workerName: n.Name}
-	queryclient.ListRunning.Handle(n.Mux, running.listQueries)
+	queryclient.ListRunning.Handle(n.Mux, c.listRunningQueries)
+	queryclient.StatusProcedure.Handle(n.Mux, c.GetStatus)
 	queryclient.QueryProcedure.Handle(n.Mux, func(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
 		if request.Credential != nil && request.Credential.IsRevoked(getView()) {
 			return nil, queryclient.ErrInvalidKey
 		}
-		return running.runQuery(ctx, c, request)
+		return c.Query(ctx, request)
 	})
 	taskProcedure.Handle(n.Mux, w.ServeTask)
 	queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })

@@ -51,6 +51,11 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 		}
 		s.listings = append(s.listings, listing)
 	}
+	for _, listing := range s.listings {
+		if listing != nil {
+			e.progress.expectFiles(listing.Files)
+		}
+	}
 	// A subquery's values are compiled into the plans, so that they prune files as literals do.
 	for len(e.plan.PendingSubqueries) > 0 {
 		number := e.plan.PendingSubqueries[0]

@@ -45,6 +45,7 @@ type Options struct {
 type Executor struct {
 	runtime        vector.Runtime
 	plan           *plan.Plan
+	options        Options
 	scanner        scan.Scanner
 	spillLimits    aggregate.SpillLimits
 	borrowExecutor func() (*Executor, error)
@@ -59,7 +60,7 @@ type Executor struct {
 
 // NewExecutor returns an empty Executor. The caller must call Close.
 func NewExecutor(p *plan.Plan, options Options) *Executor {
-	e := &Executor{plan: p, scanner: scan.Scanner{Plan: p, DisableIndexes: options.DisableIndexes}, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
+	e := &Executor{plan: p, options: options, scanner: scan.Scanner{Plan: p, DisableIndexes: options.DisableIndexes}, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.spillLimits = cmp.Or(options.spillLimits, aggregate.DefaultSpillLimits)
 	e.runtime.Init(options.Budget, options.Yield, options.IsSourceVerified)
 	if e.rows = sort.NewRowCollector(p, &e.runtime); p.Shape != plan.Events {

@@ -98,12 +98,9 @@ func (b *binder) bind(node *sql.Node) *Expression {
 	case sql.Boolean:
 		return newConstant(value.NewBool(node.Text == "true"), node.Offset)
 	case sql.Number:
-		number, ok := value.ParseNumber(node.Text)
+		number, ok := parseNumberLiteral(node.Text)
 		if !ok {
 			panic(sql.Errorf(node.Offset, "the number %.40s is out of range", node.Text))
-		}
-		if exact, isShort := value.ReadNumber(node.Text); isShort {
-			number = exact // An integer past 64 bits keeps its digits, so it equals only the string that ingest stores for it.
 		}
 		return newConstant(number, node.Offset)
 	case sql.String:

@@ -82,7 +82,7 @@ func (b *binder) findReferences(node *sql.Node, source *sql.Source) (found refer
 	switch _, isQualified := selectRelations(b.scope, node.Qualifier); {
 	case node.Kind == sql.Field && isQualified && !hasRelation(source, node.Qualifier):
 		return outerRows
-	case node.Kind == sql.Field && (node.IsQuoted || sql.ParseParameterNumber(node.Text) == 0), node.Kind == sql.Subquery,
+	case node.Kind == sql.Field && !b.isParameter(node), node.Kind == sql.Subquery,
 		node.Kind == sql.Call && (node.Text == "search" || search.ExpandEventFunction(node.Text, node.Offset) != nil):
 		found = innerRows
 	}

@@ -23,6 +23,9 @@ var (
 
 // bindParameter returns the value of node if that is one of the request's parameters, and otherwise nil.
 func (b *binder) bindParameter(node *sql.Node) *Expression {
+	if b.request.HasNamedParameters && b.isParameter(node) && !b.isInSearch {
+		return b.bindNamedParameter(node)
+	}
 	number := sql.ParseParameterNumber(node.Text)
 	if number == 0 || number > len(b.request.Parameters) || node.IsQuoted || b.isInSearch {
 		return nil

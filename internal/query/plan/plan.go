@@ -50,7 +50,10 @@ type Request struct {
 	// A gateway sets it with SetParameterTypes.
 	ParameterTypes map[int]string `cbor:",omitempty"`
 	Version2ParameterTypes
-	Dialect sql.Dialect `cbor:",omitempty"`
+	// NamedParameters holds the JSON text of the value of each $name. Without HasNamedParameters, such a name is a field.
+	NamedParameters    map[string]string `cbor:",omitempty"`
+	HasNamedParameters bool              `cbor:",omitempty"`
+	Dialect            sql.Dialect       `cbor:",omitempty"`
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
 	EncodesValues bool
 	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.

@@ -57,7 +57,7 @@ func (b *binder) listAmbiguousAliases(condition *sql.Node) map[string]bool {
 // appendNames appends the names in node, other than parameters and those inside subqueries.
 func (b *binder) appendNames(names []string, node *sql.Node) (_ []string, hasSubquery bool) {
 	b.meter.Charge(20)
-	if node.Kind == sql.Field && (node.IsQuoted || sql.ParseParameterNumber(node.Text) == 0) {
+	if node.Kind == sql.Field && !b.isParameter(node) {
 		names = append(names, node.Text)
 	}
 	hasSubquery = node.Kind == sql.Subquery

@@ -3,11 +3,13 @@ package queryclient
 
 import (
 	"context"
+	"crypto/rand"
 	"math"
 	"net"
 	"net/url"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
@@ -29,6 +31,8 @@ type Client struct {
 	Router *routing.Router
 	// SendQuery runs a query on one node.
 	SendQuery func(context.Context, routing.Node, *Request) (*Response, error)
+	// SendStatus calls StatusProcedure on one node.
+	SendStatus func(context.Context, routing.Node, *StatusRequest) (*StatusResponse, error)
 }
 
 // NewClient returns a client of the query workers in the current view.
@@ -37,6 +41,9 @@ func NewClient(client *rpc.Client, getView func() *clusterview.View) *Client {
 		Router: NewRouter(client, getView, ""),
 		SendQuery: func(ctx context.Context, node routing.Node, request *Request) (*Response, error) {
 			return QueryProcedure.CallWithReservation(ctx, client, node.URL, request, request.ReserveResponse)
+		},
+		SendStatus: func(ctx context.Context, node routing.Node, request *StatusRequest) (*StatusResponse, error) {
+			return StatusProcedure.Call(ctx, client, node.URL, request)
 		},
 	}
 }
@@ -77,9 +84,19 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 			return nil, apierror.New(apierror.Unavailable, routing.CodeNoWorker, "this request needs a query worker of the gateway's release, and none is upgraded yet")
 		}
 	}
-	return routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
+	request = new(*request)
+	request.ID = rand.Text()
+	var attemptCount atomic.Int32
+	response, err := routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
+		if attempt := attemptCount.Add(1); request.OnProgress != nil {
+			go c.pollProgress(ctx, node, request, func() bool { return attemptCount.Load() == attempt })
+		}
 		return c.SendQuery(ctx, node, request)
 	})
+	if err == nil {
+		response.ID = request.ID
+	}
+	return response, err
 }
 
 // ListWorkers returns the names of the workers in a tenant's smallest shard, in order of preference.

@@ -12,6 +12,8 @@ import (
 
 // Request is one query.
 type Request struct {
+	// ID is set by Client, and stays the same when the query moves to another coordinator.
+	ID string
 	// Credential is nil for a query that no tenant sent, such as the readiness check.
 	Credential *Credential
 	// Tenant carries the limits as the gateway sees them, so a coordinator can serve a tenant that its view lacks.
@@ -30,6 +32,11 @@ type Request struct {
 	AfterSnapshot, UntilSnapshot int64
 	// IsTail marks a poll of a tail, which shares its result with equal ones.
 	IsTail bool
+	// AcceptsPartials asks the coordinator to compute partial results for OnProgress.
+	AcceptsPartials bool `cbor:",omitempty"`
+	// OnProgress, if not nil, is called periodically while the query runs, with a partial result if there is a new one. It may be
+	// called concurrently, and after Client.Query has returned.
+	OnProgress func(api.QueryStatus, *PartialResult) `cbor:"-"`
 	// MinCoordinatorVersion is the cluster version that the coordinator's release must serve, for a statement that an earlier
 	// release accepts with another meaning.
 	MinCoordinatorVersion int `cbor:"-"`
@@ -41,6 +48,9 @@ type Request struct {
 
 // Response is the complete result of a query over one snapshot.
 type Response struct {
+	// ID is that of the request. Client sets it.
+	ID       string `cbor:"-"`
+	Times    api.QueryTimes
 	Snapshot int64
 	IsStale  bool
 	// Lag is nil if it is unknown. The snapshot has every event that was acknowledged more than Lag before the request was sent.

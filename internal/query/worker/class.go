@@ -33,3 +33,8 @@ func (q *Query) getJobs() classJobs {
 	}
 	return q.elasticJobs
 }
+
+// TakeCPUTime returns the CPU time that the query has used on this worker since the last call.
+func (q *Query) TakeCPUTime() time.Duration {
+	return time.Duration(q.interactiveJobs.cpu.TakeCost() + q.elasticJobs.cpu.TakeCost())
+}

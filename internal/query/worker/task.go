@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -49,6 +50,8 @@ type TaskRequest struct {
 type Result struct {
 	DeferredFiles []int
 	Stats         queryresult.Stats
+	// CPUTime is what the query has used on the worker since its previous result.
+	CPUTime time.Duration
 	// IsTenantBusy reports that the tenant had used up its credit on the worker.
 	IsTenantBusy bool
 	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
@@ -124,6 +127,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	if result.Partials, err = query.mergePartials(ctx, p, result.Partials); err != nil {
 		return nil, err
 	}
+	result.CPUTime += query.TakeCPUTime()
 	return result, nil
 }
 
@@ -191,7 +195,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		return nil, err
 	}
 	q.worker.metrics.recordTask(result.Stats)
-	result.IsTenantBusy = !q.elasticJobs.cpu.HasBurstCredit()
+	result.CPUTime, result.IsTenantBusy = q.TakeCPUTime(), !q.elasticJobs.cpu.HasBurstCredit()
 	return &result, nil
 }
 

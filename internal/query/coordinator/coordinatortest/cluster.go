@@ -56,7 +56,7 @@ func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluste
 			Metrics:  registry,
 		})
 	}
-	c.Client = &queryclient.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery}
+	c.Client = &queryclient.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery, SendStatus: c.sendStatus}
 	return c
 }
 
@@ -93,6 +93,13 @@ func (c *Cluster) sendQuery(ctx context.Context, node routing.Node, request *que
 		return nil, err
 	}
 	return c.coordinators[node.Name].Query(ctx, request)
+}
+
+func (c *Cluster) sendStatus(ctx context.Context, node routing.Node, request *queryclient.StatusRequest) (*queryclient.StatusResponse, error) {
+	if err := c.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return c.coordinators[node.Name].GetStatus(ctx, request)
 }
 
 func (c *Cluster) sendTask(ctx context.Context, node routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
