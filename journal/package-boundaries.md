@@ -71,6 +71,12 @@ Three alternating runs on four cores of a busy machine. The allocation counts ar
 | `ViewUpdate/partition` | 45 to 59 µs | 41 to 61 µs |
 | `ConfirmClaims` | 675 to 768 µs | 562 to 734 µs |
 
+## Varint readers
+
+There were six. `platform/varint.Cursor` now serves the files' footers and chunks, the queue's messages and the metastore's values, which all
+return zeros after a failure and check once. Two stay. The queue record's reader keeps an offset into one buffer, which its branch-free loop
+over whole columns needs. The reader of partial results aborts the query instead, and charges each read to the query's meter.
+
 ## The engine
 
 `query/exec` was one package of 42 source files. It is now `vector`, `codec`, `scan`, `sort` and `aggregate` under the executor.

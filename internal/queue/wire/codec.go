@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -24,7 +25,7 @@ func AppendUints(buffer []byte, values ...uint64) []byte {
 
 // AppendBytes appends a length-prefixed byte string.
 func AppendBytes[T string | []byte](buffer []byte, value T) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+	return varint.AppendBytes(buffer, value)
 }
 
 // EncodeBool returns 1 for true and 0 for false.
@@ -36,24 +37,13 @@ func EncodeBool(value bool) uint64 {
 }
 
 // Decoder reads fields in order. After a failure every read returns zero and Finish reports it.
-type Decoder struct {
-	data      []byte
-	hasFailed bool
-}
+type Decoder struct{ cursor varint.Cursor }
 
 // NewDecoder returns a decoder whose byte strings alias data.
-func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
+func NewDecoder(data []byte) Decoder { return Decoder{varint.Cursor{Rest: data}} }
 
 // ReadUint reads a varint.
-func (d *Decoder) ReadUint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.data, d.hasFailed = nil, true
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
+func (d *Decoder) ReadUint() uint64 { return d.cursor.ReadUint64() }
 
 // ReadUint32 reads a varint and truncates it.
 func (d *Decoder) ReadUint32() uint32 { return uint32(d.ReadUint()) }
@@ -62,22 +52,10 @@ func (d *Decoder) ReadUint32() uint32 { return uint32(d.ReadUint()) }
 func (d *Decoder) ReadBool() bool { return d.ReadUint() != 0 }
 
 // ReadCount reads the length of a list whose elements take at least one byte each.
-func (d *Decoder) ReadCount() int {
-	count := d.ReadUint()
-	if count > uint64(len(d.data)) {
-		d.data, d.hasFailed = nil, true
-		return 0
-	}
-	return int(count)
-}
+func (d *Decoder) ReadCount() int { return d.cursor.ReadLength(1) }
 
 // ReadBytes reads a length-prefixed byte string.
-func (d *Decoder) ReadBytes() []byte {
-	size := d.ReadCount()
-	value := d.data[:size:size]
-	d.data = d.data[size:]
-	return value
-}
+func (d *Decoder) ReadBytes() []byte { return d.cursor.ReadBytes() }
 
 // ReadPosition reads an offset and a checksum.
 func (d *Decoder) ReadPosition() queue.Position {
@@ -85,12 +63,12 @@ func (d *Decoder) ReadPosition() queue.Position {
 }
 
 // IsEmpty reports that no field is left.
-func (d *Decoder) IsEmpty() bool { return len(d.data) == 0 }
+func (d *Decoder) IsEmpty() bool { return len(d.cursor.Rest) == 0 }
 
 // Finish returns ErrMalformed if a read failed. Trailing fields are ignored, so that later
 // versions can add some.
 func (d *Decoder) Finish() error {
-	if d.hasFailed {
+	if d.cursor.Failed {
 		return ErrMalformed
 	}
 	return nil

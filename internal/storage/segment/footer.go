@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 	"github.com/zorvane/zorvane/internal/storage/segment/chunk"
@@ -109,18 +110,18 @@ type chunkRecord struct {
 }
 
 func appendChunkRecord(destination []byte, record *chunkRecord) []byte {
-	destination = parquet.AppendCount(destination, record.columnIndex<<1|convertToBit(record.hasBounds || record.filter != nil))
-	destination = parquet.AppendCount(parquet.AppendCount(destination, record.size), record.valueCount)
+	destination = varint.AppendCount(destination, record.columnIndex<<1|convertToBit(record.hasBounds || record.filter != nil))
+	destination = varint.AppendCount(varint.AppendCount(destination, record.size), record.valueCount)
 	destination = binary.LittleEndian.AppendUint32(destination, record.checksum)
 	if record.filter != nil {
-		destination = parquet.AppendBytes(destination, []byte(record.filter))
+		destination = varint.AppendBytes(destination, []byte(record.filter))
 	} else if record.hasBounds {
 		destination = binary.AppendVarint(binary.AppendVarint(destination, record.minimum), record.maximum)
 	}
 	return destination
 }
 
-func (f *Footer) readChunkRecord(cursor *parquet.Cursor, group *RowGroup) (record chunkRecord) {
+func (f *Footer) readChunkRecord(cursor *varint.Cursor, group *RowGroup) (record chunkRecord) {
 	tag := cursor.ReadCount(len(f.Columns)<<1 - 1)
 	record.columnIndex, record.hasBounds = tag>>1, tag&1 != 0
 	record.size, record.valueCount, record.checksum = cursor.ReadCount(chunk.MaxTextSize), cursor.ReadCount(group.RowCount), cursor.ReadUint32()
@@ -136,7 +137,7 @@ func (f *Footer) readChunkRecord(cursor *parquet.Cursor, group *RowGroup) (recor
 // iterateRecords yields each record of a row group with the offset of its chunk.
 func (f *Footer) iterateRecords(group *RowGroup) func(yield func(chunkRecord, int64) bool) {
 	return func(yield func(chunkRecord, int64) bool) {
-		cursor, offset := parquet.Cursor{Rest: group.records}, group.Range.Offset+int64(group.timeSize)
+		cursor, offset := varint.Cursor{Rest: group.records}, group.Range.Offset+int64(group.timeSize)
 		for len(cursor.Rest) > 0 {
 			record := f.readChunkRecord(&cursor, group)
 			if !yield(record, offset) {
@@ -156,25 +157,25 @@ func convertToBit(value bool) int {
 
 // appendIndexBody serializes everything that parseIndexBody reads.
 func (f *Footer) appendIndexBody(destination []byte) []byte {
-	destination = parquet.AppendCount(destination, len(f.Columns))
+	destination = varint.AppendCount(destination, len(f.Columns))
 	for _, column := range f.Columns {
-		destination = parquet.AppendBytes(append(destination, byte(column.Kind)), column.Name)
+		destination = varint.AppendBytes(append(destination, byte(column.Kind)), column.Name)
 	}
-	destination = parquet.AppendCount(destination, len(f.RowGroups))
+	destination = varint.AppendCount(destination, len(f.RowGroups))
 	for index := range f.RowGroups {
 		group := &f.RowGroups[index]
-		destination = binary.AppendVarint(parquet.AppendCount(destination, group.RowCount), group.MinTime)
+		destination = binary.AppendVarint(varint.AppendCount(destination, group.RowCount), group.MinTime)
 		for _, bound := range [...]int64{group.MaxTime, group.typicalTimes.first, group.typicalTimes.last} {
 			destination = binary.AppendVarint(destination, bound-group.MinTime)
 		}
 		destination = append(destination, byte(convertToBit(group.isFull)|convertToBit(group.isClustered)<<1))
-		destination = parquet.AppendCount(destination, group.filterSize/bloom.BlockSize)
-		destination = binary.LittleEndian.AppendUint32(parquet.AppendCount(destination, group.timeSize), group.timeChecksum)
-		destination = group.overflow.appendTo(parquet.AppendBytes(destination, group.records))
+		destination = varint.AppendCount(destination, group.filterSize/bloom.BlockSize)
+		destination = binary.LittleEndian.AppendUint32(varint.AppendCount(destination, group.timeSize), group.timeChecksum)
+		destination = group.overflow.appendTo(varint.AppendBytes(destination, group.records))
 	}
-	destination = parquet.AppendCount(destination, len(f.stripes))
+	destination = varint.AppendCount(destination, len(f.stripes))
 	for _, stripe := range f.stripes {
-		destination = binary.LittleEndian.AppendUint32(parquet.AppendCount(destination, int(stripe.location.Size)), stripe.checksum)
+		destination = binary.LittleEndian.AppendUint32(varint.AppendCount(destination, int(stripe.location.Size)), stripe.checksum)
 	}
 	if f.getVersion() == requestIDsVersion {
 		destination = f.appendRequestBlocks(destination)
@@ -230,7 +231,7 @@ func ParseFooter(tail []byte, fileSize int64) (*Footer, error) {
 
 // parseIndexBody retains body. It validates the chunk records but keeps them serialized.
 func parseIndexBody(body []byte, fileSize int64, version byte) (*Footer, error) {
-	footer, cursor := &Footer{indexSize: len(body), IsVersion1: version == 1}, parquet.Cursor{Rest: body}
+	footer, cursor := &Footer{indexSize: len(body), IsVersion1: version == 1}, varint.Cursor{Rest: body}
 	footer.Columns = make([]Column, cursor.ReadCount(maxColumnCount+orderColumnCount))
 	for index := range footer.Columns {
 		kind, name := batch.Kind(cursor.ReadCount(batch.KindCount-1)), cursor.ReadBytes()
@@ -260,7 +261,7 @@ func parseIndexBody(body []byte, fileSize int64, version byte) (*Footer, error) 
 	return footer, nil
 }
 
-func (f *Footer) readRowGroup(cursor *parquet.Cursor, group *RowGroup, offset int64) {
+func (f *Footer) readRowGroup(cursor *varint.Cursor, group *RowGroup, offset int64) {
 	group.RowCount, group.MinTime = cursor.ReadCount(MaxRowGroupRows), cursor.ReadInt64()
 	group.MaxTime = group.MinTime + cursor.ReadInt64()
 	group.typicalTimes = timeRange{group.MinTime + cursor.ReadInt64(), group.MinTime + cursor.ReadInt64()}
@@ -272,7 +273,7 @@ func (f *Footer) readRowGroup(cursor *parquet.Cursor, group *RowGroup, offset in
 	group.records = cursor.ReadBytes()
 	group.overflow.readFrom(cursor)
 	group.Range = Range{offset, int64(group.timeSize) + group.overflow.getSize()}
-	records := parquet.Cursor{Rest: group.records}
+	records := varint.Cursor{Rest: group.records}
 	for len(records.Rest) > 0 {
 		group.Range.Size += int64(f.readChunkRecord(&records, group).size)
 	}

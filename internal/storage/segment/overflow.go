@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 	"github.com/zorvane/zorvane/internal/storage/segment/chunk"
@@ -64,16 +65,16 @@ func (o *overflowIndex) splitLeaves(data []byte) (leaves [overflowLeafCount][]by
 }
 
 func (o *overflowIndex) appendTo(destination []byte) []byte {
-	if destination = parquet.AppendCount(destination, o.slotCount); o.slotCount == 0 {
+	if destination = varint.AppendCount(destination, o.slotCount); o.slotCount == 0 {
 		return destination
 	}
 	for _, size := range o.leafSizes {
-		destination = parquet.AppendCount(destination, size)
+		destination = varint.AppendCount(destination, size)
 	}
-	return parquet.AppendBytes(binary.LittleEndian.AppendUint32(destination, o.checksum), []byte(o.nameFilter))
+	return varint.AppendBytes(binary.LittleEndian.AppendUint32(destination, o.checksum), []byte(o.nameFilter))
 }
 
-func (o *overflowIndex) readFrom(cursor *parquet.Cursor) {
+func (o *overflowIndex) readFrom(cursor *varint.Cursor) {
 	if o.slotCount = cursor.ReadCount(chunk.MaxLevelCount); o.slotCount == 0 {
 		return
 	}

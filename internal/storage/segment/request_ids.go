@@ -9,8 +9,8 @@ import (
 	"sort"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
-	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
 // The format is specified in docs/formats/segment.md.
@@ -136,16 +136,16 @@ func (w *fileWriter) writeRequestIDs(entries []requestEntry) error {
 }
 
 func (f *Footer) appendRequestBlocks(destination []byte) []byte {
-	destination = parquet.AppendCount(destination, len(f.requestBlocks))
+	destination = varint.AppendCount(destination, len(f.requestBlocks))
 	for _, block := range f.requestBlocks {
 		destination = binary.AppendVarint(binary.AppendVarint(destination, block.firstKey), block.lastKey-block.firstKey)
-		destination = binary.LittleEndian.AppendUint32(parquet.AppendCount(destination, int(block.Range.Size)), block.checksum)
+		destination = binary.LittleEndian.AppendUint32(varint.AppendCount(destination, int(block.Range.Size)), block.checksum)
 	}
 	return destination
 }
 
 // readRequestBlocks returns the offset after the blocks, which start at offset.
-func (f *Footer) readRequestBlocks(cursor *parquet.Cursor, offset int64) int64 {
+func (f *Footer) readRequestBlocks(cursor *varint.Cursor, offset int64) int64 {
 	f.requestBlocks = make([]RequestBlock, cursor.ReadCount(len(cursor.Rest)/7))
 	for index := range f.requestBlocks {
 		block := &f.requestBlocks[index]

@@ -9,6 +9,7 @@ import (
 	"unique"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/varint"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // AppendString appends the length of text as a uvarint, and then text.
 func AppendString(b []byte, text string) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+	return varint.AppendBytes(b, text)
 }
 
 // AppendStrings appends the number of texts as a uvarint, and then each string.
@@ -40,8 +41,9 @@ func AppendChecksum(b []byte) []byte {
 // Decoder reads a value framed by a version byte and a trailing CRC32C. After the first error every read
 // returns zero, so a caller checks only Finish.
 type Decoder struct {
-	rest []byte
-	err  error
+	cursor varint.Cursor
+	// err is that of the frame.
+	err error
 }
 
 // NewDecoder verifies the version and the checksum of value.
@@ -55,72 +57,42 @@ func NewDecoder(value []byte) *Decoder {
 	case crc32c.Checksum(value[:bodySize]) != binary.LittleEndian.Uint32(value[bodySize:]):
 		return &Decoder{err: errors.New("checksum mismatch")}
 	}
-	return &Decoder{rest: value[1:bodySize]}
-}
-
-func (d *Decoder) setTruncated() {
-	if d.err == nil {
-		d.err = errors.New("value is truncated")
-	}
-	d.rest = nil
+	return &Decoder{cursor: varint.Cursor{Rest: value[1:bodySize]}}
 }
 
 // HasMore reports whether unread bytes remain.
-func (d *Decoder) HasMore() bool { return len(d.rest) > 0 }
+func (d *Decoder) HasMore() bool { return len(d.cursor.Rest) > 0 }
 
 // Finish returns the first error, or an error if unread bytes remain.
 func (d *Decoder) Finish() error {
-	if d.err == nil && len(d.rest) > 0 {
-		return fmt.Errorf("value has %d trailing bytes", len(d.rest))
+	switch {
+	case d.err != nil:
+		return d.err
+	case d.cursor.Failed:
+		return errors.New("value is truncated")
+	case d.HasMore():
+		return fmt.Errorf("value has %d trailing bytes", len(d.cursor.Rest))
 	}
-	return d.err
-}
-
-func (d *Decoder) readBytes(size int) []byte {
-	if size > len(d.rest) {
-		d.setTruncated()
-		return make([]byte, size)
-	}
-	b := d.rest[:size]
-	d.rest = d.rest[size:]
-	return b
+	return nil
 }
 
 // ReadUint8 reads one byte.
-func (d *Decoder) ReadUint8() byte { return d.readBytes(1)[0] }
+func (d *Decoder) ReadUint8() byte { return d.cursor.ReadUint8() }
 
 // ReadUint32 reads a little-endian integer.
-func (d *Decoder) ReadUint32() uint32 { return binary.LittleEndian.Uint32(d.readBytes(4)) }
+func (d *Decoder) ReadUint32() uint32 { return d.cursor.ReadUint32() }
 
 // ReadUvarint reads the result of [binary.AppendUvarint].
-func (d *Decoder) ReadUvarint() uint64 {
-	value, size := binary.Uvarint(d.rest)
-	if size <= 0 {
-		d.setTruncated()
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return value
-}
+func (d *Decoder) ReadUvarint() uint64 { return d.cursor.ReadUint64() }
 
 // ReadVarint reads the result of [binary.AppendVarint].
-func (d *Decoder) ReadVarint() int64 {
-	value := d.ReadUvarint()
-	return int64(value>>1) ^ -int64(value&1)
-}
+func (d *Decoder) ReadVarint() int64 { return d.cursor.ReadInt64() }
 
 // ReadCount reads the length of a list whose elements take at least minElementSize bytes each.
-func (d *Decoder) ReadCount(minElementSize int) int {
-	count := d.ReadUvarint()
-	if count > uint64(len(d.rest)/minElementSize) {
-		d.setTruncated()
-		return 0
-	}
-	return int(count)
-}
+func (d *Decoder) ReadCount(minElementSize int) int { return d.cursor.ReadLength(minElementSize) }
 
 // ReadString reads the result of [AppendString].
-func (d *Decoder) ReadString() string { return string(d.readBytes(d.ReadCount(1))) }
+func (d *Decoder) ReadString() string { return string(d.cursor.ReadBytes()) }
 
 // ReadName interns its result: millions of entries share a few thousand tenant IDs and locations.
 func (d *Decoder) ReadName() string {

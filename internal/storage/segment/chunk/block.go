@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
@@ -62,20 +63,20 @@ type block struct {
 func appendTrailer(destination []byte, layout *parquet.ChunkLayout, blocks []block) []byte {
 	start := len(destination)
 	destination = append(destination, byte(layout.Codec), byte(layout.Encoding))
-	destination = parquet.AppendCount(destination, layout.LevelCount)
-	destination = parquet.AppendCount(destination, layout.UncompressedSize)
-	destination = parquet.AppendCount(destination, layout.DictionarySize)
+	destination = varint.AppendCount(destination, layout.LevelCount)
+	destination = varint.AppendCount(destination, layout.UncompressedSize)
+	destination = varint.AppendCount(destination, layout.DictionarySize)
 	previousEnd := 0
 	for index := range blocks {
 		entry := &blocks[index]
 		if entry.isCompressed {
-			destination = parquet.AppendCount(append(destination, byte(entry.role)<<1|1), entry.uncompressedSize)
+			destination = varint.AppendCount(append(destination, byte(entry.role)<<1|1), entry.uncompressedSize)
 		} else {
 			destination = append(destination, byte(entry.role)<<1)
 		}
-		destination = parquet.AppendCount(destination, entry.offset-previousEnd)
-		destination = parquet.AppendCount(destination, entry.size)
-		destination = parquet.AppendCount(destination, entry.count)
+		destination = varint.AppendCount(destination, entry.offset-previousEnd)
+		destination = varint.AppendCount(destination, entry.size)
+		destination = varint.AppendCount(destination, entry.count)
 		previousEnd = entry.offset + entry.size
 	}
 	return binary.LittleEndian.AppendUint32(destination, uint32(len(destination)-start))
@@ -96,10 +97,10 @@ func GetUncompressedSize(data []byte) int {
 	return layout.UncompressedSize
 }
 
-func parseTrailerHeader(data []byte) (layout parquet.ChunkLayout, cursor parquet.Cursor) {
+func parseTrailerHeader(data []byte) (layout parquet.ChunkLayout, cursor varint.Cursor) {
 	end := len(data) - 4
 	if end < 0 || int(binary.LittleEndian.Uint32(data[end:])) > end {
-		return layout, parquet.Cursor{Failed: true}
+		return layout, varint.Cursor{Failed: true}
 	}
 	layout.Size = end - int(binary.LittleEndian.Uint32(data[end:]))
 	cursor.Rest = data[layout.Size:end]

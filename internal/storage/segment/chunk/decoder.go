@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
@@ -224,7 +225,7 @@ func (d *Decoder) findDictionaryBlocks() []block {
 func (d *Decoder) decompressBlock(destination []byte, entry *block) ([]byte, error) {
 	source := d.data[entry.offset : entry.offset+entry.size]
 	if d.layout.Codec == parquet.CodecSnappy && len(d.blocks) > 1 && d.blocks[1].role == roleDictionary {
-		d.fragment = append(parquet.AppendCount(d.fragment[:0], entry.uncompressedSize), source...) // See compressWithSnappy.
+		d.fragment = append(varint.AppendCount(d.fragment[:0], entry.uncompressedSize), source...) // See compressWithSnappy.
 		source = d.fragment
 	}
 	return appendDecompressed(destination, source, d.layout.Codec, entry.uncompressedSize)

@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
@@ -175,7 +176,7 @@ func newZstdEncoder(level zstd.EncoderLevel) *zstd.Encoder {
 // compressWithSnappy makes each block of a dictionary page a fragment: Snappy elements that refer to no other block. The length
 // of the page precedes them, and belongs to the block if there is only one. A data page is bit-packed, so it becomes one literal.
 func (w *pageWriter) compressWithSnappy(blocks []block, isDictionary bool) []byte {
-	output := parquet.AppendCount(w.compressed[:0], len(w.body))
+	output := varint.AppendCount(w.compressed[:0], len(w.body))
 	if isDictionary {
 		for index := range blocks {
 			entry := &blocks[index]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
@@ -55,7 +56,7 @@ func (s *Search) findCandidate(text []byte, from int) int {
 
 // blockFilters reads the filters of a chunk's blocks of text, in order.
 type blockFilters struct {
-	cursor    parquet.Cursor
+	cursor    varint.Cursor
 	tokenSets [][]uint64
 }
 
@@ -64,7 +65,7 @@ func (d *Decoder) openFilters(search *Search) blockFilters {
 	if index < 0 {
 		return blockFilters{}
 	}
-	return blockFilters{parquet.Cursor{Rest: d.data[d.blocks[index].offset:][:d.blocks[index].size]}, search.TokenSets}
+	return blockFilters{varint.Cursor{Rest: d.data[d.blocks[index].offset:][:d.blocks[index].size]}, search.TokenSets}
 }
 
 // testNextBlock reports whether the next block may hold a matching string.

@@ -1,9 +1,9 @@
 package chunk
 
 import (
+	"github.com/zorvane/zorvane/internal/platform/varint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
-	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
@@ -78,7 +78,7 @@ func (x *tokenIndexer) endBlock(bitsPerToken int) {
 	}
 	if x.flushHashes(); x.filtersBlocks {
 		x.filter = x.blockTokens.BuildCoarseFilter(x.filter, bitsPerToken, x.rowGroupTokens)
-		x.filters = parquet.AppendBytes(x.filters, []byte(x.filter))
+		x.filters = varint.AppendBytes(x.filters, []byte(x.filter))
 	}
 }
 

@@ -1,4 +1,5 @@
-package parquet
+// Package varint reads and writes sequences of varints and length-prefixed byte strings.
+package varint
 
 import "encoding/binary"
 
@@ -24,21 +25,45 @@ func (c *Cursor) ReadCount(limit int) int {
 		c.Rest = c.Rest[1:]
 		return int(value)
 	}
-	value, size := binary.Uvarint(c.Rest)
-	if c.Require(size > 0 && limit >= 0 && value <= uint64(limit)); c.Failed {
+	value := c.ReadUint64()
+	if c.Require(limit >= 0 && value <= uint64(limit)); c.Failed {
 		return 0
 	}
-	c.Rest = c.Rest[size:]
 	return int(value)
 }
 
-// ReadInt64 reads a zigzag varint.
-func (c *Cursor) ReadInt64() int64 {
-	value, size := binary.Varint(c.Rest)
+// ReadLength reads the length of a list that follows, whose elements take at least minElementSize bytes each.
+func (c *Cursor) ReadLength(minElementSize int) int {
+	length := c.ReadCount(len(c.Rest))
+	if c.Require(length*minElementSize <= len(c.Rest)); c.Failed {
+		return 0
+	}
+	return length
+}
+
+// ReadUint64 reads an unsigned varint.
+func (c *Cursor) ReadUint64() uint64 {
+	value, size := binary.Uvarint(c.Rest)
 	if c.Require(size > 0); c.Failed {
 		return 0
 	}
 	c.Rest = c.Rest[size:]
+	return value
+}
+
+// ReadInt64 reads a zigzag varint.
+func (c *Cursor) ReadInt64() int64 {
+	value := c.ReadUint64()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadUint8 reads one byte.
+func (c *Cursor) ReadUint8() byte {
+	if c.Require(len(c.Rest) > 0); c.Failed {
+		return 0
+	}
+	value := c.Rest[0]
+	c.Rest = c.Rest[1:]
 	return value
 }
 
@@ -54,11 +79,8 @@ func (c *Cursor) ReadUint32() uint32 {
 
 // ReadBytes reads a varint length and returns that many bytes without a copy.
 func (c *Cursor) ReadBytes() []byte {
-	size := c.ReadCount(len(c.Rest))
-	if c.Require(size <= len(c.Rest)); c.Failed {
-		return nil
-	}
-	value := c.Rest[:size]
+	size := c.ReadLength(1)
+	value := c.Rest[:size:size]
 	c.Rest = c.Rest[size:]
 	return value
 }
