@@ -159,7 +159,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/queries:
     get:
-      operationId: listQueries
+      operationId: listTenantQueries
       summary: List the tenant's running and recent queries.
       tags: [query]
       responses:
