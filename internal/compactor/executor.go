@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/compactor/indexer"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -208,5 +209,6 @@ func (e *Executor) Serve(mux *http.ServeMux) {
 	compactorclient.ReplayProcedure.Handle(mux, e.ReplayRecord)
 	compactorclient.ReplayBatchProcedure.Handle(mux, e.ReplayBatch)
 	compactorclient.StorageJobProcedure.Handle(mux, e.objects.ServeJob)
+	indexer.New(e.objects, e.mergeSlots.acquireSlot, e.logger).Serve(mux)
 	compactorclient.PingProcedure.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/query/worker/indexsearch"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
@@ -44,6 +45,7 @@ type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
 	ListReplacements(ctx context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error)
 	PinCommits(ctx context.Context, pin catalogclient.Pin)
+	ReportLostIndex(ctx context.Context, lost catalogclient.LostIndex) error
 	WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
 }
 
@@ -67,6 +69,7 @@ type Coordinator struct {
 	history      queryHistory
 	recentPlans  *cache.Cache[plan.CacheKey, *recentPlan]
 	placements   placementCache
+	indexes      *indexsearch.Searcher
 	tails        sharedTails
 	metrics      *metrics
 }
@@ -79,6 +82,7 @@ func New(dependencies Dependencies) *Coordinator {
 		history:      newQueryHistory(),
 		recentPlans:  cache.New[plan.CacheKey, *recentPlan](recentPlanBytes),
 		placements:   newPlacementCache(),
+		indexes:      indexsearch.NewSearcher(dependencies.Worker.GetStore(), dependencies.Catalog.ReportLostIndex, dependencies.Metrics),
 		tails:        sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
 		metrics:      newMetrics(dependencies.Metrics),
 	}

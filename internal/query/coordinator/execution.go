@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/query/worker/indexsearch"
 )
 
 // minScanRows is the number of expected rows from which a query that is no refresh is a scan.
@@ -53,6 +54,8 @@ type execution struct {
 	thread   *worker.Thread
 	executor *exec.Executor
 	stats    queryresult.Stats
+	// indexSearch is nil unless the query has used token indexes.
+	indexSearch *indexsearch.Search
 	// neededRange holds the times that decided the result of scanFiles.
 	neededRange plan.TimeRange
 }
@@ -81,6 +84,12 @@ func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing)
 func (e *execution) hasStages() bool { return e.plan.Input != nil || len(e.plan.PendingSubqueries) > 0 }
 
 func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
+	listedCount := len(listing.Files)
+	if listing = new(*listing); !e.defersIndexes() {
+		if listing.Files, err = e.excludeFiles(ctx, listing.Files); err != nil {
+			return nil, err
+		}
+	}
 	rowCount := e.estimateRowCount(listing.Files)
 	e.dueTime = worker.ComputeDueTime(rowCount)
 	e.planKey = e.plan.GetCacheKey(e.plan.TimeRange)
@@ -115,8 +124,11 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	}
 	newRowCount := history.countNewRows(files)
 	e.trackFiles(files)
-	schedule := e.createSchedule(files)
-	if err := e.runTasks(ctx, schedule, history != nil); err != nil {
+	schedule, err := e.runSchedules(ctx, files, history != nil)
+	if err == nil {
+		err = e.findExcludedFields(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	e.scanProgress.finishSkippedFiles()
@@ -125,14 +137,14 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	if e.plan.Explain {
 		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
 			fmt.Sprintf("snapshot: %d", listing.Snapshot),
-			fmt.Sprintf("files: %d in the table, %d pruned by time, %d skipped by LIMIT, %d from the result cache, %d opened",
-				listing.TotalFileCount, listing.TotalFileCount-len(listing.Files), schedule.skippedFileCount, e.stats.FilesCached, e.stats.FilesScanned),
+			fmt.Sprintf("files: %d in the table, %d pruned by time, %d skipped by LIMIT, %d from the result cache, %d opened, %d excluded by the token index",
+				listing.TotalFileCount, listing.TotalFileCount-listedCount, schedule.skippedFileCount, e.stats.FilesCached, e.stats.FilesScanned, e.countExcludedFiles()),
 			fmt.Sprintf("workers: %d in the shard, %d tasks, %d object reads", len(e.shard), schedule.taskCount, e.stats.ObjectReads),
 		})
 		return response, nil
 	}
 	warnings := slices.Clone(e.plan.Warnings)
-	if e.stats.FilesScanned+e.stats.FilesCached > 0 {
+	if e.stats.FilesScanned+e.stats.FilesCached > 0 || e.countExcludedFiles() > 0 {
 		warnings = append(warnings, e.plan.ListFieldWarnings(e.stats.PresentFields, !e.executor.IsEmpty())...)
 	}
 	err = e.thread.Run(ctx, func() error {

@@ -35,6 +35,8 @@ type Storage struct {
 	IsStale bool
 	// LastPin is the argument of the latest PinCommits.
 	LastPin atomic.Pointer[catalogclient.Pin]
+	// OnLostIndex, if set, receives the argument of each ReportLostIndex.
+	OnLostIndex func(catalogclient.LostIndex)
 
 	mutex    sync.Mutex // guards the fields below
 	snapshot int64
@@ -101,6 +103,14 @@ func (s *Storage) WaitForIngest(context.Context, tenant.Ref) (int64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.snapshot, nil
+}
+
+// ReportLostIndex implements coordinator.Catalog.
+func (s *Storage) ReportLostIndex(_ context.Context, lost catalogclient.LostIndex) error {
+	if s.OnLostIndex != nil {
+		s.OnLostIndex(lost)
+	}
+	return nil
 }
 
 // PinCommits implements coordinator.Catalog. No commit is ever forgotten, so it only sets LastPin.
