@@ -57,7 +57,7 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 
 // inspectPacks looks for entries whose objects the bucket lacks.
 func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID string) error {
-	entries, err := f.Metastore.ScanEntries(ctx)
+	scan, err := f.Metastore.ScanEntries(ctx)
 	if err != nil {
 		return err
 	}
@@ -65,11 +65,31 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if err != nil {
 		return err
 	}
+	isListed := func(object string) bool {
+		_, exists := slices.BinarySearch(packs, object)
+		return exists
+	}
 	var missing []string
+	var manifests []packmeta.Entry
 	addedRevisions := map[string]int64{}
-	for _, entry := range entries.Changes {
-		if _, exists := slices.BinarySearch(packs, entry.Object); entry.Pack != nil && !exists {
+	for entry := range scan.ScannedEntries {
+		if !isListed(entry.Object) {
 			missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
+		} else if entry.Tier == packmeta.TierManifest {
+			manifests = append(manifests, entry)
+		}
+	}
+	var incomplete []unsealedManifest
+	if !found.hasCurrentEntries { // Otherwise garbage collection has deleted no pack that a manifest of the store names.
+		if incomplete, err = f.findIncompleteManifests(ctx, found, manifests, isListed); err != nil {
+			return err
+		}
+	}
+	for _, unsealed := range incomplete {
+		for _, entry := range unsealed.entries {
+			if !isListed(entry.Object) {
+				missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
+			}
 		}
 	}
 	if missing, err = findLostObjects(ctx, f.Store, packmeta.PackObjectPrefix, missing); len(missing) == 0 {
@@ -84,7 +104,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	}
 	found.addProblem("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
 	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
-		found.hasLostCommits = true
+		found.hasLostCommits, found.incompleteManifests = true, incomplete
 		for _, object := range missing {
 			found.deletedPacks = append(found.deletedPacks, packmeta.ReplacedObject{Object: object, AddedRevision: addedRevisions[object]})
 		}

@@ -209,6 +209,11 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardC
 			return err
 		}
 	}
+	for _, unsealed := range found.incompleteManifests {
+		if err := f.Metastore.Recovery.UnsealRestoredEntries(ctx, unsealed.manifest, unsealed.entries); err != nil {
+			return err
+		}
+	}
 	return f.Metastore.Recovery.DeleteRestoredEntries(ctx, found.deletedPacks)
 }
 

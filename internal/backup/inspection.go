@@ -31,6 +31,8 @@ type inspection struct {
 	replicasByNode map[string][]queue.Replica
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
 	deletedPacks []packmeta.ReplacedObject
+	// incompleteManifests name some of deletedPacks.
+	incompleteManifests []unsealedManifest
 	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
 	unrecordedLosses []clusterview.Loss
 }

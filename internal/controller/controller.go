@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -39,6 +40,7 @@ type Config struct {
 	SweepInterval        time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
 	RepairMiBPerSecond   int64         `name:"repair-mib-per-second" default:"200" help:"Limit of the bytes that repairs read from and write to one object store endpoint."`
+	SealDelay            time.Duration `kong:"-"`
 	// ScrubInterval is the duration of one pass of the scrub. Zero disables it.
 	ScrubInterval time.Duration `kong:"-"`
 }
@@ -47,6 +49,7 @@ type Config struct {
 type Entries interface {
 	swap.Entries
 	maintenance.Entries
+	manifest.Index
 	GetCounts() catalogclient.Counts
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/retention"
+	"github.com/zorvane/zorvane/internal/controller/sealing"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -53,6 +55,7 @@ type term struct {
 	payloads   *maintenance.PayloadCollector
 	reconciler *maintenance.Reconciler
 	scrubber   *maintenance.Scrubber
+	sealer     *sealing.Sealer
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
@@ -66,8 +69,17 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		Entries: c.Entries, Views: c.Views, Compactors: c.Compactors, Swapper: swapper, GetTime: t.clock.GetTime,
 		Health: t.health, Metrics: c.metrics.compaction, Logger: c.Logger,
 	})
+	leases := c.Metastore.NewUploadLeases(lifetime)
+	rewriter := &sealing.Rewriter{Objects: c.Objects, Swapper: swapper, AcquireName: func(ctx context.Context) (string, func(), error) {
+		lease, err := leases.Acquire(ctx)
+		if err != nil {
+			return "", nil, err
+		}
+		return lease.NewObjectName(), lease.Release, nil
+	}}
+	t.sealer = &sealing.Sealer{Delay: c.SealDelay, Limits: sealing.DefaultLimits(), Entries: c.Entries, Views: c.Views, Rewriter: rewriter, GetTime: t.clock.GetTime}
 	t.retention = &retention.Enforcer{
-		GracePeriod: c.RetentionGracePeriod, Entries: c.Entries, Views: c.Views, Swapper: swapper, GetTime: t.clock.GetTime,
+		GracePeriod: c.RetentionGracePeriod, Entries: c.Entries, Views: c.Views, Swapper: swapper, Rewriter: rewriter, GetTime: t.clock.GetTime,
 		RequestRepack: t.dispatcher.RequestRepack, RecoverTenant: c.Metastore.RecoverTenant, Health: t.health, Logger: c.Logger,
 	}
 	t.quarantine = quarantine.NewManager(lifetime, quarantine.Dependencies{
@@ -79,8 +91,9 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		JobCounts: c.metrics.storageJobs, Logger: c.Logger,
 	})
 	storage := maintenance.Dependencies{
-		Store: store, Entries: c.Entries, References: maintenance.EntryReferences{Index: c.Entries, Swapper: swapper}, Views: c.Views,
-		Objects: c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog,
+		Store: store, Entries: c.Entries, Views: c.Views,
+		References: sealing.References{Loader: manifest.NewObjectLoader(c.Entries, c.Objects), Rewriter: rewriter},
+		Objects:    c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog,
 		Health: t.health, Metrics: c.metrics.maintenance, Logger: c.Logger,
 	}
 	t.garbage = maintenance.NewGarbageCollector(storage, c.GracePeriod, t.clock.GetTime)
@@ -124,6 +137,9 @@ func (t *term) run() {
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.quarantine.ReplayRecords)
 	repeat("quarantine", t.SweepInterval, 1, t.quarantine.SweepPacks)
 	repeat("deferred claims", t.SweepInterval, 0, t.quarantine.ReplayDeferredClaims)
+	if t.SealDelay > 0 {
+		repeat("sealing", 4*t.SweepInterval, 1, t.sealer.SealEntries) // A migration takes at most half of the time.
+	}
 	if t.ScrubInterval > 0 {
 		group.Go(func() { t.scrubber.Run(ctx) })
 	}

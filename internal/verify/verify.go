@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -78,8 +77,10 @@ type Problem struct {
 
 // Report is the result of a verification. On a busy cluster the counts mix neighboring snapshots.
 type Report struct {
-	Snapshot         int64     `json:"snapshot"`
-	EntryCount       int       `json:"entries"`
+	Snapshot   int64 `json:"snapshot"`
+	EntryCount int   `json:"entries"`
+	// ManifestCount is not part of EntryCount, which includes the sealed entries.
+	ManifestCount    int       `json:"manifests"`
 	FileCount        int       `json:"files"`
 	RowCount         int64     `json:"rows"`
 	ByteCount        int64     `json:"bytes"`
@@ -100,10 +101,8 @@ func (r *Report) String() string {
 
 // Replica is a copy of the metastore's entries that is not running yet. catalog.Replica implements it.
 type Replica interface {
-	metastore.EntryIndex
+	manifest.Index
 	Run(ctx context.Context)
-	GetVersion() catalogclient.Version
-	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 
 type verifier struct {
@@ -111,6 +110,7 @@ type verifier struct {
 	client  *metastore.Client
 	replica Replica
 	objects *objstore.Store
+	loader  *manifest.ObjectLoader
 	memory  *semaphore.Weighted
 }
 
@@ -151,7 +151,7 @@ func useVerifier(ctx context.Context, client *metastore.Client, replica Replica,
 	if _, err := client.ReadSnapshot(ctx); err != nil {
 		return err
 	}
-	v := &verifier{client: client, replica: replica, objects: objects, memory: semaphore.NewWeighted(memoryLimit)}
+	v := &verifier{client: client, replica: replica, objects: objects, loader: manifest.NewObjectLoader(replica, objects), memory: semaphore.NewWeighted(memoryLimit)}
 	background.Go(func() { v.replica.Run(ctx) })
 	if err := v.syncReplica(ctx); err != nil {
 		return err
@@ -191,16 +191,17 @@ func (v *verifier) syncReplica(ctx context.Context) error {
 }
 
 func (v *verifier) checkEntries(ctx context.Context) (*Report, error) {
-	report := &Report{Snapshot: v.replica.GetVersion().Snapshot, Problems: []Problem{}}
+	report := &Report{Problems: []Problem{}}
+	entries, err := v.listEntries(ctx, report)
+	if err != nil {
+		return nil, err
+	}
 	var quarantined []Problem
 	var mutex sync.Mutex // guards report.Problems
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
-	for _, entry := range slices.Collect(v.replica.Entries(packmeta.TierWriter, packmeta.TierFinal)) {
-		report.EntryCount++
-		for _, s := range entry.LiveSegments {
-			report.FileCount, report.RowCount, report.ByteCount = report.FileCount+1, report.RowCount+s.RowCount, report.ByteCount+s.Size
-		}
+	for _, entry := range entries {
+		report.countEntry(entry)
 		for _, record := range entry.LiveQuarantined {
 			quarantined = append(quarantined, Problem{Kind: KindQuarantined, Object: entry.Object, Detail: fmt.Sprintf("a request of tenant %q: %s", record.Tenant.ID, record.Reason)})
 		}
@@ -212,7 +213,7 @@ func (v *verifier) checkEntries(ctx context.Context) (*Report, error) {
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	report.QuarantinedCount, report.Problems = len(quarantined), append(report.Problems, quarantined...)
 	return report, err
 }
@@ -232,10 +233,10 @@ func (v *verifier) findForeignOwners(ctx context.Context, location string) (prob
 	return problems, err
 }
 
-func (v *verifier) checkEntry(ctx context.Context, entry packmeta.Entry) ([]Problem, error) {
+func (v *verifier) checkEntry(ctx context.Context, entry listedEntry) ([]Problem, error) {
 	var problems []Problem
 	for _, location := range entry.Locations {
-		if kind, err := v.checkCopy(ctx, entry, location, v.Depth); err != nil {
+		if kind, err := v.checkCopy(ctx, entry.Entry, location, v.Depth); err != nil {
 			problems = append(problems, Problem{Kind: kind, Object: entry.Object, Location: location, Detail: err.Error()})
 		}
 	}
@@ -248,18 +249,15 @@ func (v *verifier) checkEntry(ctx context.Context, entry packmeta.Entry) ([]Prob
 		return nil, nil
 	}
 	// The entry may have been replaced and collected, or repaired, since it was listed.
-	if err := v.syncReplica(ctx); err != nil {
-		return nil, err
-	}
-	current, exists := v.replica.GetEntry(entry.Object)
+	current, exists, err := v.refreshEntry(ctx, entry)
 	if !exists {
-		return nil, nil
+		return nil, err
 	}
 	if !slices.Equal(current.Locations, entry.Locations) {
 		return v.checkEntry(ctx, current)
 	}
 	if v.DeleteCorruptCopies {
-		return problems, v.removeDamagedCopies(ctx, entry, problems)
+		return problems, v.removeDamagedCopies(ctx, entry.Entry, problems)
 	}
 	return problems, nil
 }
@@ -315,6 +313,12 @@ func (v *verifier) checkCopy(ctx context.Context, entry packmeta.Entry, location
 	if err := v.objects.ReadCopyInto(ctx, location, entry.Object, 0, data); err != nil {
 		return KindUnreadable, err
 	}
+	if entry.Tier == packmeta.TierManifest {
+		if _, err := manifest.Decode(entry, data); err != nil {
+			return KindCorrupt, err
+		}
+		return "", nil
+	}
 	for _, s := range entry.StoredSegments {
 		if err := checkSegment(data[s.Offset:][:s.Size], s, depth); err != nil && s.Tenant.ID == "" {
 			return KindCorrupt, err
@@ -350,9 +354,13 @@ func checkChecksum(data []byte, expected uint32) error {
 }
 
 func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string, error) {
+	index := &manifest.CompleteIndex{Loader: v.loader}
+	if err := index.Sync(ctx); err != nil {
+		return nil, err
+	}
 	var orphans []string
 	err := v.objects.List(ctx, location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
-		if _, hasEntry := v.replica.GetEntry(info.Name); !hasEntry {
+		if _, hasEntry := index.GetEntry(info.Name); !hasEntry {
 			orphans = append(orphans, info.Name)
 		}
 		return nil
@@ -360,7 +368,7 @@ func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string
 	if err != nil {
 		return nil, err
 	}
-	return metastore.FindOrphans(ctx, v.client, v.replica, orphans)
+	return metastore.FindOrphans(ctx, v.client, index, orphans)
 }
 
 // findLeaks returns the orphans at location that still exist at deadline.

@@ -91,7 +91,11 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 		return err
 	}
 	inventories, listingDuration := r.listLocations(ctx, references)
-	plan := r.planRepairs(inventories, references)
+	snapshot := references.GetSnapshot()
+	if references, err = r.References.LoadReferences(ctx); err != nil {
+		return err
+	}
+	plan := r.planRepairs(inventories, snapshot, references)
 	complete, err := r.repairCopies(ctx, inventories, plan)
 	if references.CheckComplete() != nil {
 		complete = nil

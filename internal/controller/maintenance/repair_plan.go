@@ -56,8 +56,9 @@ func (r *Reconciler) classifyFailedLocations(inventories []*inventory) (unreacha
 	return unreachable, delayed
 }
 
-// planRepairs plans no repair of an object with a copy on a delayed location.
-func (r *Reconciler) planRepairs(inventories []*inventory, references ReferenceSet) *repairPlan {
+// planRepairs plans no repair of an object with a copy on a delayed location. snapshot precedes the listings, and references follows them,
+// so an object that was uploaded or collected meanwhile is not taken for lost.
+func (r *Reconciler) planRepairs(inventories []*inventory, snapshot int64, references ReferenceSet) *repairPlan {
 	unreachable, delayed := r.classifyFailedLocations(inventories)
 	plan := &repairPlan{unreachable: unreachable, delayed: delayed, lostLocations: map[string]bool{}}
 	// A location that answers but fails to list is evidence of no loss, however long that lasts.
@@ -73,7 +74,7 @@ func (r *Reconciler) planRepairs(inventories []*inventory, references ReferenceS
 		listings[listing.location] = listing
 	}
 	for entry := range references.Entries(packmeta.TierWriter, packmeta.TierFinal) {
-		if entry.Revision > references.GetSnapshot() {
+		if entry.Revision > snapshot {
 			continue
 		}
 		present = slices.DeleteFunc(append(present[:0], entry.Locations...), func(location string) bool {

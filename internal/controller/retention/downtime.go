@@ -26,7 +26,7 @@ func (e *Enforcer) ReportLateExpiry(context.Context) error {
 		if rowCount, revision := e.countLateRows(actual, credited); rowCount > 0 {
 			delay := actual.Log.FindCommit(revision, actual.Now).ClusterTime.Sub(credited.Log.FindCommit(revision, actual.Now).ClusterTime)
 			problems = append(problems, api.NewProblem("retention_behind", api.SeverityWarning,
-				"%d events are past their retention by the controller's wall clock, which is %[2]v further than the time for which a catalog has run: "+
+				"%d or more events are past their retention by the controller's wall clock, which is %[2]v further than the time for which a catalog has run: "+
 					"if that was downtime and the clock is right, run `zorvane metastore-admin credit-downtime %[2]v`", rowCount, delay.Round(time.Second)))
 		}
 	}
@@ -35,6 +35,7 @@ func (e *Enforcer) ReportLateExpiry(context.Context) error {
 }
 
 // countLateRows returns the number of live rows that have expired at credited and not at actual, and the commit of their oldest file.
+// It reads no manifest, so a section of which only some files are late counts as one row.
 func (e *Enforcer) countLateRows(actual, credited clustertime.Reading) (rowCount, revision int64) {
 	view := e.Views.GetView()
 	isExpired := func(reading clustertime.Reading) func(*packmeta.Segment) bool {
@@ -50,6 +51,19 @@ func (e *Enforcer) countLateRows(actual, credited clustertime.Reading) (rowCount
 		for _, segment := range entry.LiveSegments {
 			if wouldExpire(segment) && !hasExpired(segment) {
 				rowCount, revision = rowCount+segment.RowCount, min(revision, segment.NewestRevision)
+			}
+		}
+	}
+	for manifest := range e.Entries.Entries(packmeta.TierManifest, packmeta.TierManifest) {
+		for item := range manifest.LiveSegments {
+			first, last := getSectionBounds(manifest, item)
+			if !wouldExpire(first) || hasExpired(first) {
+				continue
+			}
+			if revision = min(revision, first.NewestRevision); wouldExpire(last) {
+				rowCount += last.RowCount
+			} else {
+				rowCount += min(last.RowCount, 1)
 			}
 		}
 	}

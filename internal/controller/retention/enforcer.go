@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/sealing"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -21,6 +22,7 @@ import (
 // Entries is the catalog's index.
 type Entries interface {
 	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
+	GetEntry(object string) (packmeta.Entry, bool)
 }
 
 // Views provides the tenants. [metastore.Watcher] implements it.
@@ -29,7 +31,7 @@ type Views interface {
 	Refresh(ctx context.Context) (*clusterview.View, error)
 }
 
-// Enforcer applies the tenants' retention during one term. It keeps no state between sweeps.
+// Enforcer applies the tenants' retention during one term. Its sweeps must not overlap.
 type Enforcer struct {
 	// GracePeriod is how long the segments that a lowered retention expires stay soft-deleted.
 	GracePeriod time.Duration
@@ -37,11 +39,16 @@ type Enforcer struct {
 	Entries Entries
 	Views   Views
 	Swapper *swap.Swapper
-	GetTime func() clustertime.Reading
+	// Rewriter unseals the entries that must change.
+	Rewriter *sealing.Rewriter
+	GetTime  func() clustertime.Reading
 	// RequestRepack must not block. It may drop a request, which the next sweep repeats.
 	RequestRepack func(compaction.RepackRequest)
 	// RecoverTenant recreates a tenant that a restore has lost.
 	RecoverTenant func(context.Context, tenant.Ref) error
 	Health        *health.Registry
 	Logger        *slog.Logger
+
+	// unchangedManifests is from the last sweep. It only saves reads.
+	unchangedManifests map[string]unchangedManifest
 }

@@ -214,10 +214,19 @@ func (e *Enforcer) ApplyRetention(ctx context.Context) error {
 			}
 		}
 	}
+	sweep := e.planManifests(policy, len(request.Restored), softDeletedRowCounts)
 	e.RequestRepack(request)
 	e.reportSoftDeletedRows(softDeletedRowCounts)
 	e.Health.ReportResult(ctx, "tenant recovery", e.recoverTenants(ctx, policy))
-	return swap.CommitEach(ctx, e.Swapper, expired, func(builder *swap.Builder, object string) {
+	if err := e.expireEntries(ctx, policy, expired); err != nil {
+		return err
+	}
+	return e.expireManifests(ctx, policy, sweep)
+}
+
+// expireEntries soft-deletes and destroys the items of objects, which are not manifests, as policy requires.
+func (e *Enforcer) expireEntries(ctx context.Context, policy *expiryPolicy, objects []string) error {
+	return swap.CommitEach(ctx, e.Swapper, objects, func(builder *swap.Builder, object string) {
 		if entry, exists := builder.GetEntry(object); exists {
 			plan := policy.planEntry(entry)
 			for _, item := range plan.softDelete {

@@ -53,6 +53,8 @@ type Cluster struct {
 	Partition clusterview.Partition
 	// Config is used by StartCatalog. By default only forced compaction runs, and garbage is collected at once.
 	Config controller.Config
+	// ManifestCacheSize is used by StartCatalog. By default every listing reads its manifests.
+	ManifestCacheSize int64
 	// Controller is that of the last StartCatalog.
 	Controller *controller.Controller
 
@@ -117,6 +119,7 @@ func (c *Cluster) StartCatalog() (stop func()) {
 	n := nodetest.Start(c.t, catalogclient.Role, c.newNodeName(catalogclient.Role))
 	n.Logger = slog.New(slog.DiscardHandler)
 	replica := catalog.NewReplica(c.Metastore, n.Logger)
+	replica.Manifests = catalog.NewManifestCache(c.Objects, c.ManifestCacheSize)
 	tracker := freshness.NewTracker(freshness.Sources{Metastore: c.Metastore, Views: c.watcher, Queue: c.Queue}, c.Metastore.ReadSnapshot)
 	catalog.Serve(n, replica, tracker, c.watcher.GetView)
 	candidate := controller.New(n, c.Config, controller.Dependencies{

@@ -118,6 +118,8 @@ type ItemKey struct {
 type stagedEntry struct {
 	packmeta.Entry
 	isAdded, isUpdated, isTrimmed bool
+	// isSealed deletes the entry without a garbage record, and isUnsealed deletes a manifest's with one.
+	isSealed, isUnsealed bool
 }
 
 // Builder stages changes on top of the index. Changes to an entry or item that no longer exists are ignored.
@@ -201,7 +203,10 @@ func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
 	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
 		staged := b.staged[object]
 		switch {
-		case staged.Removed.Count() == staged.ItemCount() && staged.SoftDeleted.Count() == 0:
+		case staged.isSealed:
+			swap.Seal = append(swap.Seal, object)
+			continue
+		case staged.isUnsealed, staged.Removed.Count() == staged.ItemCount() && staged.SoftDeleted.Count() == 0:
 			swap.Delete = append(swap.Delete, staged.ConvertToReplaced())
 			continue
 		case staged.isAdded:

@@ -13,22 +13,34 @@ func (s *server) serveLookupFiles(ctx context.Context, request *catalogclient.Lo
 	if _, err := s.establishSnapshot(ctx, false); err != nil {
 		return nil, err
 	}
-	return new(s.replica.ListLookupFiles(request)), nil
+	files, err := s.replica.listLookupFiles(ctx, request, s.newLoadJob(request.Stream.Tenant))
+	return &files, err
 }
 
-// ListLookupFiles answers request at the index's current snapshot.
-func (x *Index) ListLookupFiles(request *catalogclient.LookupRequest) (files []catalogclient.File) {
-	x.mutex.RLock()
-	list := x.streams[request.Stream]
-	x.mutex.RUnlock()
-	for chunk := range list.selectChunks(request.MinTime, min(request.MaxTime, catalogclient.MaxTime-1)+1, true) {
+// listLookupFiles answers request at the index's current snapshot.
+func (r *Replica) listLookupFiles(ctx context.Context, request *catalogclient.LookupRequest, job loadJob) (files []catalogclient.File, err error) {
+	start, end := request.MinTime, min(request.MaxTime, catalogclient.MaxTime-1)+1
+	var list fileList
+	sealed, err := r.loadSections(ctx, job, func() []sectionRef {
+		r.mutex.RLock()
+		defer r.mutex.RUnlock()
+		list = r.streams[request.Stream]
+		return slices.DeleteFunc(selectSections(r.sealed[request.Stream].sections, start, end), func(section sectionRef) bool {
+			return section.manifest.Segments[section.item].OldestRevision > request.MaxRevision
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, chunk := range sealed {
+		files = chunk.appendFiles(files, start, end, true)
+	}
+	for chunk := range list.selectChunks(start, end, true) {
 		for index := range chunk.files {
-			if file := chunk.files[index].toFile(); file.OldestRevision <= request.MaxRevision {
-				files = append(files, file)
-			}
+			files = append(files, chunk.files[index].toFile())
 		}
 	}
-	return files
+	return slices.DeleteFunc(files, func(file catalogclient.File) bool { return file.OldestRevision > request.MaxRevision }), nil
 }
 
 func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[]packmeta.QuarantinedRecord, error) {

@@ -12,7 +12,7 @@ import (
 
 func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
 	t.Parallel()
-	index, pack := NewIndex(), catalogtest.NewPack(4*chunkCapacity, 0)
+	index, pack := NewReplica(nil, nil), catalogtest.NewPack(4*chunkCapacity, 0)
 	for item := range pack.Segments {
 		pack.Segments[item].Table = 0
 	}
@@ -24,9 +24,14 @@ func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
 	}
 
 	request := &catalogclient.LookupRequest{Stream: pack.Segments[0].Stream(), MaxTime: catalogclient.MaxTime, MaxRevision: 5}
-	require.Equal(t, len(pack.Segments), len(index.ListLookupFiles(request)))
+	listFiles := func() []catalogclient.File {
+		files, err := index.listLookupFiles(t.Context(), request, loadJob{})
+		require.NoError(t, err)
+		return files
+	}
+	require.Len(t, listFiles(), len(pack.Segments))
 	request.MaxTime = 1
-	require.Equal(t, 2, len(index.ListLookupFiles(request)))
+	require.Len(t, listFiles(), 2)
 	request.MaxRevision = 4
-	require.Empty(t, index.ListLookupFiles(request))
+	require.Empty(t, listFiles())
 }

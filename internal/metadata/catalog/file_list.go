@@ -50,11 +50,11 @@ type fileChunk struct {
 	files []fileRef
 	// mayHaveRowless is false if every file has rows. A segment without rows holds only request IDs, and no listing has it.
 	mayHaveRowless bool
-	// frame caches the encoding of all files of a sealed chunk. It is nil in any other, and appendFile drops it.
+	// frame caches the encoding of all files of a closed chunk. It is nil in any other, and appendFile drops it.
 	frame *atomic.Pointer[[]byte]
 }
 
-func (c fileChunk) seal() fileChunk {
+func (c fileChunk) close() fileChunk {
 	if c.frame == nil {
 		c.frame = new(atomic.Pointer[[]byte])
 	}
@@ -72,8 +72,8 @@ func (c fileChunk) appendFile(ref fileRef) fileChunk {
 // fileList is a persistent list of one stream's files in revision order: a copy of the value is unaffected by later
 // changes, provided that each value is changed only once.
 type fileList struct {
-	// sealed has no empty chunk.
-	sealed []fileChunk
+	// closed has no empty chunk.
+	closed []fileChunk
 	tail   fileChunk
 	count  int
 }
@@ -81,11 +81,37 @@ type fileList struct {
 // appendFile adds a file whose revision is at least that of every file in the list.
 func (l fileList) appendFile(ref fileRef) fileList {
 	if len(l.tail.files) >= chunkCapacity {
-		l.sealed, l.tail = append(l.sealed, l.tail.seal()), fileChunk{}
+		l.closed, l.tail = append(l.closed, l.tail.close()), fileChunk{}
 	}
 	l.tail = l.tail.appendFile(ref)
 	l.count++
 	return l
+}
+
+// newFileList requires refs in revision order.
+func newFileList(refs []fileRef) (files fileList) {
+	for _, ref := range refs {
+		files = files.appendFile(ref)
+	}
+	return files
+}
+
+// insertFiles adds files of any revision. It copies the whole list.
+func (l fileList) insertFiles(refs []fileRef) fileList {
+	slices.SortFunc(refs, func(a, b fileRef) int { return cmp.Compare(a.revision, b.revision) })
+	var merged fileList
+	for chunk := range l.selectChunks(catalogclient.MinTime, catalogclient.MaxTime, true) {
+		for _, ref := range chunk.files {
+			for ; len(refs) > 0 && refs[0].revision < ref.revision; refs = refs[1:] {
+				merged = merged.appendFile(refs[0])
+			}
+			merged = merged.appendFile(ref)
+		}
+	}
+	for _, ref := range refs {
+		merged = merged.appendFile(ref)
+	}
+	return merged
 }
 
 // fileEdit removes a file, or, if pack is set, points it to that pack.
@@ -98,20 +124,20 @@ type fileEdit struct {
 // applyEdits applies edits in order. It copies only the chunks that they touch.
 func (l fileList) applyEdits(edits []fileEdit) fileList {
 	slices.SortStableFunc(edits, func(a, b fileEdit) int { return cmp.Compare(a.revision, b.revision) })
-	result := fileList{sealed: make([]fileChunk, 0, len(l.sealed))}
-	for _, chunk := range l.sealed {
+	result := fileList{closed: make([]fileChunk, 0, len(l.closed))}
+	for _, chunk := range l.closed {
 		chunk = chunk.applyEdits(edits)
 		result.count += len(chunk.files)
 		// Compaction leaves a few survivors per chunk. Joining small neighbors keeps the chunk count proportional to the file count.
-		if last := len(result.sealed) - 1; last >= 0 && len(result.sealed[last].files)+len(chunk.files) <= chunkCapacity/2 {
-			joined := result.sealed[last]
+		if last := len(result.closed) - 1; last >= 0 && len(result.closed[last].files)+len(chunk.files) <= chunkCapacity/2 {
+			joined := result.closed[last]
 			joined.files = slices.Clip(joined.files)
 			for _, ref := range chunk.files {
 				joined = joined.appendFile(ref)
 			}
-			result.sealed[last] = joined.seal()
+			result.closed[last] = joined.close()
 		} else if len(chunk.files) > 0 {
-			result.sealed = append(result.sealed, chunk.seal())
+			result.closed = append(result.closed, chunk.close())
 		}
 	}
 	result.tail = l.tail.applyEdits(edits)
@@ -152,14 +178,14 @@ func (c fileChunk) applyEdits(edits []fileEdit) fileChunk {
 }
 
 // selectChunks iterates over runs of the files that overlap [start, end). A run is valid until the next, and has a frame
-// if it is a whole sealed chunk.
+// if it is a whole closed chunk.
 func (l fileList) selectChunks(start, end int64, includesRowless bool) iter.Seq[fileChunk] {
 	return func(yield func(fileChunk) bool) {
 		var selected []fileRef
-		for chunkIndex := range len(l.sealed) + 1 {
+		for chunkIndex := range len(l.closed) + 1 {
 			chunk := l.tail
-			if chunkIndex < len(l.sealed) {
-				chunk = l.sealed[chunkIndex]
+			if chunkIndex < len(l.closed) {
+				chunk = l.closed[chunkIndex]
 			}
 			if !chunk.overlaps(start, end) {
 				continue

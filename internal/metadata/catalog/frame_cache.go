@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// The frames of a stream with minPreparedChunkCount sealed chunks are encoded before a listing needs them. Encoding
+	// The frames of a stream with minPreparedChunkCount closed chunks are encoded before a listing needs them. Encoding
 	// fewer takes a listing about 3 ms.
 	minPreparedChunkCount = 16
 	prepareInterval       = 10 * time.Second
 )
 
-// cacheFrame returns the frame of a sealed chunk, and keeps it in the chunk.
+// cacheFrame returns the frame of a closed chunk, and keeps it in the chunk.
 func cacheFrame(e *catalogclient.ListEncoder, chunk fileChunk) []byte {
 	frame := slices.Clone(encodeRefs(e, chunk.files))
 	chunk.frame.Store(&frame)
@@ -30,12 +30,12 @@ func (x *Index) keepFramesPrepared(ctx context.Context) {
 	}
 }
 
-// prepareFrames encodes the sealed chunks of the large streams that have no frame yet.
+// prepareFrames encodes the closed chunks of the large streams that have no frame yet.
 func (x *Index) prepareFrames() {
 	var lists []fileList
 	x.mutex.RLock()
 	for _, files := range x.streams {
-		if len(files.sealed) >= minPreparedChunkCount {
+		if len(files.closed) >= minPreparedChunkCount {
 			lists = append(lists, files)
 		}
 	}
@@ -44,7 +44,7 @@ func (x *Index) prepareFrames() {
 	encoder := catalogclient.NewListEncoder(nil)
 	defer encoder.Release()
 	for _, files := range lists {
-		for _, chunk := range files.sealed {
+		for _, chunk := range files.closed {
 			if chunk.frame.Load() == nil {
 				cacheFrame(encoder, chunk)
 			}

@@ -23,7 +23,7 @@ func TestPreparedFramesFollowRemovals(t *testing.T) {
 	request := catalogclient.ListRequest{Tenant: getBenchmarkTenant(0), Start: catalogclient.MinTime, End: catalogclient.MaxTime}
 	for removedCount := range 3 {
 		replica.prepareFrames()
-		for _, chunk := range replica.streams[packmeta.Stream{Tenant: request.Tenant}].sealed {
+		for _, chunk := range replica.streams[packmeta.Stream{Tenant: request.Tenant}].closed {
 			require.NotNil(t, chunk.frame.Load())
 		}
 		listing, err := catalogClient.ListFiles(t.Context(), request)

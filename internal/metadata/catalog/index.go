@@ -12,7 +12,8 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// Index holds all entries in memory. It does no I/O and is safe for concurrent use.
+// Index holds all entries of the metastore in memory. Of sealed files it knows only the sections that hold them.
+// It does no I/O and is safe for concurrent use.
 //
 // Invariants:
 //  1. Whenever the mutex is free, the index equals the metastore's entries at version.Snapshot.
@@ -24,6 +25,7 @@ type Index struct {
 	// entries is split by tier so that compaction planning does not visit the final tier, which is most of it.
 	entries [packmeta.TierCount]map[string]packmeta.Entry
 	streams map[packmeta.Stream]fileList
+	sealed  map[packmeta.Stream]sectionList
 	counts  catalogclient.Counts
 	// quarantinedCounts splits counts.Quarantined by tenant. The zero tenant has the records whose header is unreadable.
 	quarantinedCounts map[tenant.Ref]int
@@ -48,6 +50,7 @@ type Index struct {
 func NewIndex() *Index {
 	index := &Index{
 		streams: map[packmeta.Stream]fileList{},
+		sealed:  map[packmeta.Stream]sectionList{},
 		commits: map[packmeta.Stream][]fileRef{},
 		changed: make(chan struct{}),
 
@@ -68,15 +71,11 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	fresh.entries[packmeta.TierFinal] = make(map[string]packmeta.Entry, len(scan.Changes))
 	// Entries are visited in the order of allocation, and only their small references are sorted.
 	refs := map[packmeta.Stream]*[]fileRef{}
-	for index, change := range scan.Changes {
-		if change.Pack == nil {
-			continue
-		}
-		entry := packmeta.NewEntry(change.Pack, change.Revision)
-		if next := index + 1; next < len(scan.Changes) && scan.Changes[next].Object == entry.Object {
-			entry.Removed, entry.SoftDeleted = scan.Changes[next].Removed, scan.Changes[next].SoftDeleted
-		}
+	for entry := range scan.ScannedEntries {
 		fresh.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
+			if entry.Tier == packmeta.TierManifest {
+				return
+			}
 			list := refs[stream]
 			if list == nil {
 				list = new([]fileRef)
@@ -87,17 +86,13 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	}
 	for stream, list := range refs {
 		slices.SortFunc(*list, func(a, b fileRef) int { return cmp.Compare(a.revision, b.revision) })
-		var files fileList
-		for _, ref := range *list {
-			files = files.appendFile(ref)
-		}
-		fresh.streams[stream] = files
+		fresh.streams[stream] = newFileList(*list)
 	}
 
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
-	x.returnRevisions, x.epochs = fresh.returnRevisions, newTableEpochs(scan.Snapshot)
+	x.sealed, x.returnRevisions, x.epochs = fresh.sealed, fresh.returnRevisions, newTableEpochs(scan.Snapshot)
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
@@ -108,7 +103,7 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 	defer x.mutex.Unlock()
 	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
 	edits, outputs := map[packmeta.Stream][]fileEdit{}, map[packmeta.Stream][]fileRef{}
-	snapshot := max(x.version.Snapshot, update.Snapshot)
+	snapshot, unsealed := max(x.version.Snapshot, update.Snapshot), map[packmeta.Stream][]fileRef{}
 	for _, change := range update.Changes {
 		old, exists := x.getEntryLocked(change.Object)
 		switch {
@@ -117,7 +112,12 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 		case change.Pack != nil:
 			entry := packmeta.NewEntry(change.Pack, change.Revision)
 			x.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
-				if x.streams[stream] = x.streams[stream].appendFile(ref); entry.Tier != packmeta.TierWriter {
+				if entry.OriginalRevision != 0 {
+					unsealed[stream] = append(unsealed[stream], ref)
+				} else if entry.Tier != packmeta.TierManifest {
+					x.streams[stream] = x.streams[stream].appendFile(ref)
+				}
+				if entry.Tier != packmeta.TierWriter { // A section counts as one file, so that sealing looks like a compaction.
 					outputs[stream] = append(outputs[stream], ref)
 				}
 			})
@@ -129,6 +129,9 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 				}
 			}
 		}
+	}
+	for stream, refs := range unsealed {
+		x.streams[stream] = x.streams[stream].insertFiles(refs)
 	}
 	for stream, streamOutputs := range outputs {
 		if edits[stream] == nil {
@@ -171,9 +174,10 @@ func (x *Index) internLocationsLocked(locations []string) []string {
 func (x *Index) addEntryLocked(entry packmeta.Entry, addFile func(packmeta.Stream, fileRef)) {
 	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
-	for _, segment := range entry.LiveSegments {
+	x.addSectionsLocked(entry)
+	for item, segment := range entry.LiveSegments {
 		addFile(segment.Stream(), newFileRef(entry, segment))
-		x.counts.Files++
+		x.counts.Files += entry.CountFiles(item)
 	}
 	for _, record := range entry.LiveQuarantined {
 		x.countQuarantinedLocked(record, 1)
@@ -205,7 +209,7 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack}
 		switch {
 		case change.IsDeleted || updated.Removed.Contains(item):
-			x.counts.Files--
+			x.counts.Files -= old.CountFiles(item)
 		case change.Pack != nil:
 			edit.pack = updated.Pack
 		default:
@@ -221,8 +225,9 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 	if change.IsDeleted || updated.Tier != old.Tier {
 		delete(x.entries[old.Tier], old.Object)
 	}
-	if !change.IsDeleted {
+	if x.removeSectionsLocked(old); !change.IsDeleted {
 		x.entries[updated.Tier][updated.Object] = updated
+		x.addSectionsLocked(updated)
 	}
 }
 

@@ -101,7 +101,7 @@ func TestIndexMatchesModel(t *testing.T) {
 				m.index.Apply(&packmeta.EntryUpdate{Snapshot: m.revision, Changes: m.pending})
 				m.pending = nil
 				var encoded bytes.Buffer
-				require.NoError(t, writeSelection(t.Context(), catalogclient.NewListEncoder(&encoded), earlier, fairqueue.NewScheduler(1).NewJob("acme", 1)))
+				require.NoError(t, writeSelection(t.Context(), catalogclient.NewListEncoder(&encoded), nil, earlier, fairqueue.NewScheduler(1).NewJob("acme", 1)))
 				_, err := catalogclient.ReadListing(bytes.NewReader(encoded.Bytes()[:rapid.IntRange(0, encoded.Len()-1).Draw(t, "truncated_size")]))
 				require.Error(t, err)
 				listing, err := catalogclient.ReadListing(&encoded)

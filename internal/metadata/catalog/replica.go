@@ -46,8 +46,10 @@ type Replica struct {
 	*Index
 	// CheckStore, if set before Run, is called before a scan is used. It returns metaapi.ErrRolledBack for a store that has lost writes.
 	CheckStore func(context.Context) error
-	source     Source
-	logger     *slog.Logger
+	// Manifests must be set before the first listing of a cluster that has sealed history.
+	Manifests *ManifestCache
+	source    Source
+	logger    *slog.Logger
 	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
 	loaded       chan struct{}
 	hasStaleScan atomic.Bool
@@ -75,7 +77,7 @@ type snapshotRead struct {
 // NewReplica returns a replica that is empty until [Replica.Run] has loaded it.
 func NewReplica(source Source, logger *slog.Logger) *Replica {
 	return &Replica{
-		Index: NewIndex(), source: source, logger: logger,
+		Index: NewIndex(), Manifests: NewManifestCache(nil, 0), source: source, logger: logger,
 		loaded: make(chan struct{}), readRequests: make(chan struct{}, 1), nextRead: &snapshotRead{done: make(chan struct{})},
 	}
 }

@@ -16,6 +16,8 @@ type selection struct {
 	// header has no Files.
 	header catalogclient.Listing
 	chunks iter.Seq[fileChunk]
+	// sections may hold further files, in manifests.
+	sections []sectionRef
 	// isReplayPending reports that header.IsIncomplete is not final.
 	isReplayPending bool
 	// hasQuarantined reports that the snapshot has a quarantined record that is, or may be, the tenant's.
@@ -26,10 +28,13 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	stream := packmeta.Stream{Tenant: request.Tenant, Table: request.Table}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	files := x.streams[stream]
+	files, sealed := x.streams[stream], x.sealed[stream]
 	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
-	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count, History: x.epochs.getHistory(stream, x.version.Snapshot)}
+	header := catalogclient.Listing{
+		Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count + sealed.fileCount, History: x.epochs.getHistory(stream, x.version.Snapshot),
+	}
 	if request.AfterSnapshot > 0 {
+		sealed = sectionList{}
 		header.IsIncomplete = request.AfterSnapshot < max(x.getCommitsFloorLocked(stream), x.returnRevisions[stream]) ||
 			clusterview.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
 		files = fileList{tail: fileChunk{
@@ -37,12 +42,12 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 		}}
 	}
 	return selection{
-		header: header, chunks: files.selectChunks(request.Start, request.End, false), isReplayPending: x.isReplayPending,
-		hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
+		header: header, chunks: files.selectChunks(request.Start, request.End, false), sections: sealed.sections,
+		isReplayPending: x.isReplayPending, hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
 	}
 }
 
-// ListFiles answers request at the index's current snapshot. It ignores AllowStale and MinSnapshot.
+// ListFiles answers request at the index's current snapshot, without the sealed files. It ignores AllowStale and MinSnapshot.
 func (x *Index) ListFiles(request catalogclient.ListRequest) *catalogclient.Listing {
 	selected := x.selectFiles(&request)
 	for chunk := range selected.chunks {

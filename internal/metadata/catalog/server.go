@@ -1,5 +1,5 @@
 // Package catalog answers which files hold a tenant's table at a snapshot. A catalog node keeps every entry of the
-// metastore in memory, fed by one watch.
+// metastore in memory, fed by one watch. It reads the manifests of sealed history when a listing needs them.
 package catalog
 
 import (
@@ -59,6 +59,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	for tier := range packmeta.Tier(packmeta.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
+	replica.Manifests.registerMetrics(metrics)
 	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)
 	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
 	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
@@ -93,7 +94,15 @@ func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(
 
 // writeListing returns an *apierror.Error only if it has written nothing. After any other error the client sees a short stream.
 func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEncoder, request *catalogclient.ListRequest, isStale bool) error {
-	selected := s.replica.selectFiles(request)
+	var selected selection
+	job := s.newLoadJob(request.Tenant)
+	sealed, err := s.replica.loadSections(ctx, job, func() []sectionRef {
+		selected = s.replica.selectFiles(request)
+		return selectSections(selected.sections, request.Start, request.End)
+	})
+	if err != nil {
+		return err
+	}
 	if selected.header.Snapshot < request.MinSnapshot {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
 			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
@@ -112,15 +121,22 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 		s.listings.WithLabelValues("linearizable").Inc()
 	}
 	selected.header.Lag = s.getLag(request, selected)
+	if sealed, err = trimSealedChunks(ctx, encoder, sealed, request.Start, request.End, job.cpu); err != nil {
+		return err
+	}
+	return writeSelection(ctx, encoder, sealed, selected, job.cpu)
+}
+
+func (s *server) newLoadJob(owner tenant.Ref) loadJob {
 	weight := 1.0
-	if current, exists := s.getView().GetTenant(request.Tenant.ID); exists {
+	if current, exists := s.getView().GetTenant(owner.ID); exists {
 		weight = current.Limits.Weight
 	}
-	return writeSelection(ctx, encoder, selected, s.scheduler.NewJob(request.Tenant.ID, weight))
+	return loadJob{weight: weight, cpu: s.scheduler.NewJob(owner.ID, weight)}
 }
 
 // writeSelection holds a slot while it encodes a frame, but not while it writes one.
-func writeSelection(ctx context.Context, encoder *catalogclient.ListEncoder, selected selection, job *fairqueue.Job) error {
+func writeSelection(ctx context.Context, encoder *catalogclient.ListEncoder, sealed []sealedChunk, selected selection, job *fairqueue.Job) error {
 	slot, err := job.Acquire(ctx)
 	if err != nil {
 		return err
@@ -129,9 +145,17 @@ func writeSelection(ctx context.Context, encoder *catalogclient.ListEncoder, sel
 	for chunk := range selected.chunks {
 		header.FileCount += len(chunk.files)
 	}
+	for _, chunk := range sealed {
+		header.FileCount += chunk.fileCount
+	}
 	slot.Release()
 	if err := encoder.WriteHeader(header); err != nil {
 		return err
+	}
+	for _, chunk := range sealed {
+		if _, err := encoder.Output.Write(chunk.frame); err != nil {
+			return err
+		}
 	}
 	for chunk := range selected.chunks {
 		if err := writeChunk(ctx, encoder, chunk, job); err != nil {
@@ -146,7 +170,7 @@ func writeChunk(ctx context.Context, encoder *catalogclient.ListEncoder, chunk f
 		_, err := encoder.Output.Write(*chunk.frame.Load())
 		return err
 	}
-	// Only the list of recent commits is longer than one frame, and it is not sealed.
+	// Only the list of recent commits is longer than one frame, and it is not closed.
 	for refs := range slices.Chunk(chunk.files, chunkCapacity) {
 		slot, err := job.Acquire(ctx)
 		if err != nil {

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -45,6 +46,7 @@ func (b *entryUpdateBuilder) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bo
 		if change.Pack, err = packmeta.DecodePack(object, keyValue.Value); err != nil {
 			return err
 		}
+		change.Revision = cmp.Or(change.Pack.OriginalRevision, change.Revision)
 	}
 	b.Changes = append(b.Changes, change)
 	return nil

@@ -26,7 +26,7 @@ func (l *Leadership) SwapEntries(ctx context.Context, swap *packmeta.Swap) (int6
 	}
 	comparisons := []clientv3.Cmp{l.buildComparison(), clientv3.Compare(clientv3.ModRevision(schema.EntrySwapKey), "=", swap.BaseRevision)}
 	for _, pack := range swap.Add {
-		if lease, _ := packmeta.ParseObjectLease(pack.Object); !failpoint.IsSet("disable/fencing") { // schema.BuildSwapOps has validated the name.
+		if lease, _ := packmeta.ParseObjectLease(pack.Object); pack.OriginalRevision == 0 && !failpoint.IsSet("disable/fencing") { // schema.BuildSwapOps has validated the name.
 			comparisons = append(comparisons, buildUploadLeaseComparison(lease))
 		}
 	}

@@ -44,7 +44,7 @@ func EncodePack(pack *Pack) []byte {
 		b = binary.LittleEndian.AppendUint32(b, record.Checksum)
 		b = frame.AppendString(b, record.Reason)
 	}
-	return frame.AppendChecksum(b)
+	return frame.AppendChecksum(appendSealing(b, pack))
 }
 
 // appendSegment encodes s relative to the previous segment. Time differences may overflow; decoding reverses that.
@@ -97,6 +97,9 @@ func DecodePack(object string, value []byte) (*Pack, error) {
 			Checksum:    d.ReadUint32(),
 			Reason:      d.ReadString(),
 		})
+	}
+	if d.HasMore() {
+		readSealing(d, pack)
 	}
 	err := d.Finish()
 	if err == nil {

@@ -5,7 +5,7 @@ import "math"
 // Entry is a committed pack and the items that have since been removed from it. Its Pack is immutable and shared.
 type Entry struct {
 	*Pack
-	// Revision is the revision of the transaction that added the entry.
+	// Revision is the revision of the transaction that first added the entry. Sealing and unsealing keep it.
 	Revision int64
 	// Removed holds the items that compaction, retention or tenant deletion has removed. The entry is deleted together
 	// with its last item that is live or soft-deleted.
@@ -79,3 +79,19 @@ type EntryChange struct {
 
 // NoCompleteSnapshot is the result of [metastore.EntryStore.FindCompleteSnapshot] while there is none. It exceeds every snapshot.
 const NoCompleteSnapshot = math.MaxInt64
+
+// ScannedEntries iterates over the entries of u, which is the result of a scan.
+func (u *EntryUpdate) ScannedEntries(yield func(Entry) bool) {
+	for index, change := range u.Changes {
+		if change.Pack == nil {
+			continue
+		}
+		entry := NewEntry(change.Pack, change.Revision)
+		if next := index + 1; next < len(u.Changes) && u.Changes[next].Object == entry.Object {
+			entry.Removed, entry.SoftDeleted = u.Changes[next].Removed, u.Changes[next].SoftDeleted
+		}
+		if !yield(entry) {
+			return
+		}
+	}
+}

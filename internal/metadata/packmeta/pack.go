@@ -29,17 +29,19 @@ const (
 	TierHour
 	// TierFinal holds a day of one tenant's table, or less if that reaches the target file size.
 	TierFinal
+	// TierManifest holds no events, but the entries of final packs that were sealed: moved out of the metastore. See [Manifest].
+	TierManifest
 )
 
 // TierCount is the number of tiers.
-const TierCount = 4
+const TierCount = 5
 
 // String returns the tier's name as used in metric labels.
 func (t Tier) String() string {
 	if t >= TierCount {
 		return fmt.Sprintf("tier(%d)", uint8(t))
 	}
-	return [TierCount]string{"writer", "minute", "hour", "final"}[t]
+	return [TierCount]string{"writer", "minute", "hour", "final", "manifest"}[t]
 }
 
 // Pack describes one immutable object: a concatenation of segments and quarantined records.
@@ -55,6 +57,10 @@ type Pack struct {
 	Tier        Tier
 	Segments    []Segment
 	Quarantined []QuarantinedRecord
+	// OriginalRevision is the [Entry.Revision] of a final pack that was sealed. It is 0 if the entry has never left the metastore.
+	OriginalRevision int64 `cbor:"-"`
+	// Manifest is set exactly if Tier is TierManifest.
+	Manifest *Manifest `cbor:"-"`
 }
 
 // Segment describes a byte range of a pack that is one complete Parquet file of one tenant and table.
@@ -150,7 +156,7 @@ func (p *Pack) Validate() error {
 			return fmt.Errorf("pack %s of %d bytes has the invalid quarantined record %d: %+v", p.Object, p.Size, index, record)
 		}
 	}
-	return nil
+	return p.validateSealing()
 }
 
 // NewObjectName returns a unique pack name that carries the uploader's lease. The random part comes first, which

@@ -14,7 +14,8 @@ import (
 type Swap struct {
 	// BaseRevision is the [EntryUpdate.SwapRevision] of the state from which the swap was computed.
 	BaseRevision int64
-	// Add lists new packs. The swap commits only while the lease in each of their names exists.
+	// Add lists new packs, and unsealed ones, which have an OriginalRevision. The swap commits only while the lease in the name of
+	// each new one exists.
 	Add []*Pack
 	// Update lists existing packs with new locations or a new tier.
 	Update []*Pack
@@ -24,6 +25,8 @@ type Swap struct {
 	SoftDeleted map[string]ItemSet
 	// Delete lists the entries that lose their last item. The swap records them as garbage.
 	Delete []ReplacedObject
+	// Seal names the entries that move to a manifest of Add. Their objects are not garbage.
+	Seal []string
 	// DeletedTenants describes Delete. It must be nil below cluster version 3.
 	DeletedTenants *GarbageTenants
 	// RestoresSoftDeletedRows means that the rows of Add were not visible before, although they are in no new commit.

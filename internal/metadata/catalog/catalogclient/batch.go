@@ -3,6 +3,8 @@ package catalogclient
 import (
 	"context"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
 const (
@@ -70,7 +72,11 @@ func (c *Client) ListAll(ctx context.Context, requests []ListRequest) ([]*Listin
 		close(b.paired)
 	}
 	c.batchMutex.Unlock()
-	return b.waitForListings(ctx, index, len(requests))
+	listings, err := b.waitForListings(ctx, index, len(requests))
+	if apierror.HasCode(err, CodeManifestUnreadable) && len(b.requests) > len(requests) { // Only another caller may need that manifest.
+		return c.listOnBestCatalog(ctx, requests)
+	}
+	return listings, err
 }
 
 func (b *batch) waitForListings(ctx context.Context, index, count int) ([]*Listing, error) {

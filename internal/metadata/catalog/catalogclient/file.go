@@ -79,7 +79,7 @@ type Listing struct {
 	Lag *time.Duration
 	// IsIncomplete reports that some files after ListRequest.AfterSnapshot are no longer known.
 	IsIncomplete bool
-	// Files is in commit order, oldest first.
+	// Files is in commit order with ListRequest.AfterSnapshot, and otherwise in no particular order.
 	Files []File
 	// TotalFileCount counts the table's files at the snapshot, including those outside the time range.
 	TotalFileCount int

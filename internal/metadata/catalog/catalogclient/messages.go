@@ -21,10 +21,12 @@ const Role = "catalog"
 // StrictTimeout is how long a listing waits for a linearizable snapshot.
 const StrictTimeout = 3500 * time.Millisecond
 
-// Error codes of a listing. Both are of class Unavailable.
+// Error codes of a listing. All are of class Unavailable.
 const (
 	CodeSnapshotUnavailable = "snapshot_unavailable"
 	CodeSnapshotTooOld      = "snapshot_too_old"
+	// CodeManifestUnreadable means that the time range has sealed files which cannot be listed.
+	CodeManifestUnreadable = "manifest_unreadable"
 )
 
 // ForceCompaction is the procedure behind [Client.Compact]. The controller serves it.
@@ -33,7 +35,8 @@ var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction
 // Counts describes the size of a catalog's index.
 type Counts struct {
 	Entries [packmeta.TierCount]int
-	Files   int
+	// Files includes the sealed ones.
+	Files int
 	// Quarantined omits the records that are withheld because their API key was revoked.
 	Quarantined int
 	// DeferredClaims is the part of Quarantined that has [packmeta.ReasonClaimDeferred].

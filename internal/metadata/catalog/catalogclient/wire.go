@@ -19,7 +19,7 @@ import (
 // A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
 // encoding: a month of the largest tenant is 300,000 files. A frame is a 32-bit length and a payload. The first payload
 // is a ListHeader in CBOR, and the others are counted runs of file records. Each run is independent of the others, so
-// the catalog encodes a sealed chunk only once.
+// the catalog encodes a closed chunk only once.
 const (
 	ListPath         = "/catalog/files"
 	frameHeaderSize  = 4
@@ -161,6 +161,14 @@ func ReadListing(input io.Reader) (*Listing, error) {
 		return nil, fmt.Errorf("read listing: %w", err)
 	}
 	return &header.Listing, nil
+}
+
+// AppendFrameFiles appends the files of frame, a result of [ListEncoder.EncodeFiles]. They share its memory.
+func AppendFrameFiles(files []File, frame []byte) ([]File, error) {
+	d := &listDecoder{rest: frame[frameHeaderSize:]}
+	start, count := len(files), d.readBounded(len(frame))
+	files = slices.Grow(files, count)[:start+count]
+	return files, d.readRecords(files[start:])
 }
 
 // readFiles decodes each frame but the last in another goroutine, since decoding takes several times as long as reading.

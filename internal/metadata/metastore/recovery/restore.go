@@ -42,16 +42,37 @@ func (c Store) AssignRestoreLogID(ctx context.Context) (logID string, err error)
 // DeleteRestoredEntries deletes the entries of objects that no longer exist, while the restore is unfinished.
 func (c Store) DeleteRestoredEntries(ctx context.Context, objects []packmeta.ReplacedObject) error {
 	for chunk := range slices.Chunk(objects, metaapi.MaxTransactionOperations/2) {
-		if _, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.EntrySwapKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
-			if current[schema.RestoreKey] == nil {
-				return nil, errRestoreFinished
-			}
-			return schema.BuildSwapOps(&packmeta.Swap{BaseRevision: current[schema.EntrySwapKey].GetModRevision(), Delete: chunk})
-		}); err != nil {
+		if err := c.swapRestoredEntries(ctx, packmeta.Swap{Delete: chunk}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// UnsealRestoredEntries replaces manifest by its entries during an unfinished restore. It does nothing if manifest has no entry any more.
+func (c Store) UnsealRestoredEntries(ctx context.Context, manifest packmeta.Entry, entries []packmeta.Entry) error {
+	swap := packmeta.Swap{Delete: []packmeta.ReplacedObject{manifest.ConvertToReplaced()}, Trim: map[string]packmeta.ItemSet{}, SoftDeleted: map[string]packmeta.ItemSet{}}
+	for _, entry := range entries {
+		if swap.Add = append(swap.Add, entry.Pack); entry.Removed != nil {
+			swap.Trim[entry.Object], swap.SoftDeleted[entry.Object] = entry.Removed, entry.SoftDeleted
+		}
+	}
+	return c.swapRestoredEntries(ctx, swap, schema.EntryPrefix+manifest.Object)
+}
+
+// swapRestoredEntries applies swap to the current entries, unless one of requiredKeys does not exist.
+func (c Store) swapRestoredEntries(ctx context.Context, swap packmeta.Swap, requiredKeys ...string) error {
+	_, err := c.etcd.UpdateKeys(ctx, append(requiredKeys, schema.RestoreKey, schema.EntrySwapKey), func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[schema.RestoreKey] == nil {
+			return nil, errRestoreFinished
+		}
+		if slices.ContainsFunc(requiredKeys, func(key string) bool { return current[key] == nil }) {
+			return nil, nil
+		}
+		swap.BaseRevision = current[schema.EntrySwapKey].GetModRevision()
+		return schema.BuildSwapOps(&swap)
+	})
+	return err
 }
 
 // AcceptRestoreLoss records that the unfinished restore is not lossless.

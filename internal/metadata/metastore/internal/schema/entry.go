@@ -16,6 +16,11 @@ func buildPackPut(pack *packmeta.Pack) (clientv3.Op, error) {
 	return clientv3.OpPut(EntryPrefix+pack.Object, string(packmeta.EncodePack(pack))), pack.Validate()
 }
 
+// buildEntryDelete deletes the pack's key and its removed items. Object names have one length, so the prefix covers no other key.
+func buildEntryDelete(object string) clientv3.Op {
+	return clientv3.OpDelete(EntryPrefix+object, clientv3.WithPrefix())
+}
+
 // BuildSwapOps returns the operations of swap.
 func BuildSwapOps(swap *packmeta.Swap) ([]clientv3.Op, error) {
 	swapValue := ""
@@ -36,8 +41,10 @@ func BuildSwapOps(swap *packmeta.Swap) ([]clientv3.Op, error) {
 		ops = append(ops, clientv3.OpPut(EntryPrefix+object+RemovedKeySuffix, string(packmeta.EncodeRemovedItems(removed, swap.SoftDeleted[object]))))
 	}
 	for _, replaced := range swap.Delete {
-		// Object names have one length, so the prefix covers only the pack's key and its removed items.
-		ops = append(ops, clientv3.OpDelete(EntryPrefix+replaced.Object, clientv3.WithPrefix()))
+		ops = append(ops, buildEntryDelete(replaced.Object))
+	}
+	for _, object := range swap.Seal {
+		ops = append(ops, buildEntryDelete(object))
 	}
 	if len(swap.Delete) > 0 {
 		ops = append(ops, clientv3.OpPut(FormatGarbageKey(swap.BaseRevision), string(packmeta.EncodeReplacedObjects(swap.Delete, swap.DeletedTenants))))
