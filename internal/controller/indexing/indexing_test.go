@@ -175,9 +175,11 @@ func TestCorruptFileMatchesEveryConditionAndCorruptInputIsBuiltAgain(t *testing.
 	}
 	flipFooterBit()
 	f.runSweep()
-	for _, part := range f.listObjects(tokenindex.PartPrefix)[:5] {
-		f.Backends[0].FlipBit(part, 0)
-		f.Backends[1].FlipBit(part, 0)
+	for _, index := range f.manager.Load().streams[indexedLogs].indexes {
+		if index.MinTime <= file.MinTime { // These are inputs of the first merge.
+			f.Backends[0].FlipBit(index.header.Parts[0].Name, 0)
+			f.Backends[1].FlipBit(index.header.Parts[0].Name, 0)
+		}
 	}
 	f.runUntilIdle()
 	flipFooterBit()
