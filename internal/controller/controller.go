@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
@@ -38,6 +39,7 @@ type Config struct {
 	GracePeriod          time.Duration `name:"garbage-grace-period" default:"2m" help:"How long a replaced object is kept beyond the query timeouts of its tenants. Another tenant's timeout keeps no deleted or expired data."`
 	RetentionGracePeriod time.Duration `name:"retention-grace-period" default:"72h" help:"How long after a tenant's retention was lowered the events that this expires are kept, so that raising it brings them back."`
 	SweepInterval        time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
+	TokenIndex           bool          `name:"token-index" default:"true" negatable:"" help:"Index the tokens of large tables, so that a search for an ID need not open each file. With --no-token-index, existing indexes stay until their events expire."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
 	RepairMiBPerSecond   int64         `name:"repair-mib-per-second" default:"200" help:"Limit of the bytes that repairs read from and write to one object store endpoint."`
 	SealDelay            time.Duration `kong:"-"`
@@ -64,6 +66,7 @@ type Compactors interface {
 	compaction.Compactors
 	quarantine.Compactors
 	maintenance.Compactors
+	indexing.Compactors
 }
 
 // Dependencies are the components that a [Controller] drives.
@@ -105,6 +108,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	}
 	catalogclient.CreditDowntime.Handle(n.Mux, c.serveDowntimeCredit)
 	catalogclient.ForceCompaction.Handle(n.Mux, c.serveForcedCompaction)
+	catalogclient.LostIndexProcedure.Handle(n.Mux, c.serveLostIndex)
 	catalogclient.ResolveWithheld.Handle(n.Mux, c.serveWithheldDecision)
 	catalogclient.GetHealth.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*catalogclient.Health, error) {
 		if t := c.current.Load(); t != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
 )
 
@@ -17,6 +18,7 @@ type metrics struct {
 	elected, backlogAge, unavailablePartitions prometheus.Gauge
 	compaction                                 compaction.Metrics
 	maintenance                                maintenance.Metrics
+	indexing                                   indexing.Metrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -34,6 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		elected:               newGauge("elected", "1 if this catalog is the controller."),
 		backlogAge:            newGauge("backlog_age_seconds", "Lower bound of the age of the oldest record that is not committed and trimmed."),
 		unavailablePartitions: newGauge("unavailable_partitions", "Partitions whose leader did not answer."),
+		indexing:              indexing.NewMetrics(registerer),
 		compaction: compaction.Metrics{
 			Jobs:          newCounters("compaction_jobs_total", "result", "Compaction jobs by result: committed or failed."),
 			QueuedJobs:    newGauge("compaction_jobs", "Compaction jobs that are due or running."),

@@ -39,6 +39,16 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 	return t.quarantine.ResolveWithheld(ctx, decision)
 }
 
+// serveLostIndex serves [catalogclient.LostIndexProcedure].
+func (c *Controller) serveLostIndex(_ context.Context, lost *catalogclient.LostIndex) (*struct{}, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metaapi.ErrNotController
+	}
+	t.indexes.ReportLost(*lost)
+	return &struct{}{}, nil
+}
+
 // serveForcedCompaction serves [catalogclient.ForceCompaction].
 func (c *Controller) serveForcedCompaction(ctx context.Context, _ *struct{}) (*struct{}, error) {
 	t := c.current.Load()

@@ -8,6 +8,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
 	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/retention"
@@ -56,6 +57,7 @@ type term struct {
 	reconciler *maintenance.Reconciler
 	scrubber   *maintenance.Scrubber
 	sealer     *sealing.Sealer
+	indexes    *indexing.Manager
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
@@ -104,6 +106,13 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		return min(idleRatio*listingDuration, computeMaxSweepPause(c.Entries.GetCounts()))
 	})
 	t.scrubber = &maintenance.Scrubber{Dependencies: storage, Interval: c.ScrubInterval, RetryInterval: c.SweepInterval}
+	t.indexes = indexing.NewManager(indexing.Config{
+		AddsFiles: c.TokenIndex, Interval: 4 * c.SweepInterval, GracePeriod: c.GracePeriod, RewriteAge: c.HourTierWindow / 2,
+	}, indexing.Dependencies{
+		Catalog: &indexing.EntryCatalog{Entries: c.Entries}, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors,
+		GetStorageID: func(ctx context.Context) (string, error) { return metastore.EnsureStorageID(ctx, store) },
+		Metrics:      c.metrics.indexing, Logger: c.Logger,
+	})
 	return t
 }
 
@@ -143,6 +152,7 @@ func (t *term) run() {
 	if t.ScrubInterval > 0 {
 		group.Go(func() { t.scrubber.Run(ctx) })
 	}
+	group.Go(func() { t.indexes.Run(ctx) })
 	t.dispatcher.Run(ctx)
 	group.Wait()
 	t.quarantine.WaitForPasses()
