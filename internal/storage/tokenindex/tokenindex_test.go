@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,12 +21,12 @@ import (
 
 // memoryObjects holds parts by name, and counts the reads of them.
 type memoryObjects struct {
-	objects              map[string][]byte
-	readCount, byteCount int64
+	objects   map[string][]byte
+	readCount atomic.Int64
 }
 
 func (m *memoryObjects) read(_ context.Context, object objstore.Object, _ string, offset, size int64) ([]byte, error) {
-	m.readCount, m.byteCount = m.readCount+1, m.byteCount+size
+	m.readCount.Add(1)
 	return m.objects[object.Name][offset:][:size], nil
 }
 
@@ -105,11 +106,11 @@ func TestMergedIndexHasThePostingsOfTheKeptFiles(t *testing.T) {
 		require.NoError(t, err)
 		for key, expectedFiles := range expected {
 			if key%8 == 0 || len(expectedFiles) > 1 || len(expected) < 100 {
-				memory.readCount = 0
+				memory.readCount.Store(0)
 				files, err := merged.FindFiles(ctx, memory.read, key)
 				require.NoError(t, err)
 				require.True(t, slices.Equal(expectedFiles, files), "key %d: expected %v, found %v", key, expectedFiles, files)
-				require.LessOrEqual(t, memory.readCount, int64(1))
+				require.LessOrEqual(t, memory.readCount.Load(), int64(1))
 			}
 		}
 	})
