@@ -22,7 +22,7 @@ func TestInvestigation(t *testing.T) {
 	for name, runScenario := range map[string]func(*testing.T, *devclustertest.Cluster){
 		"conventional fields": testConventionalFields, "patterns": testPatterns, "incomplete traces": testIncompleteTraces,
 		"partial buckets": testPartialBuckets, "rows on the screen": testRowsOnTheScreen, "search conveniences": testSearchConveniences,
-		"numeric text": testNumericText, "links of dependent rows": testLinksOfDependentRows,
+		"numeric text": testNumericText, "links of dependent rows": testLinksOfDependentRows, "progress": testProgress,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,4 +1,4 @@
-/** @import { Annotation, QueryResult } from '../lib/api.js' */
+/** @import { Annotation, PartialResult } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
 /** @import { Value } from '../lib/json.js' */
 import { createButton, createElement, setChildren } from '../lib/dom.js';
@@ -118,7 +118,7 @@ export function createResultTable(names) {
   element.classList.add('result');
   return {
     element,
-    /** @param {QueryResult} result */
+    /** @param {PartialResult} result */
     setResult: ({ rows, annotations }) => setRows(rows.map((values, index) => ({ values, annotation: annotations?.[index] }))),
   };
 }

@@ -1,4 +1,4 @@
-/** @import { Stats } from '../lib/api.js' */
+/** @import { QueryUpdate, Stats } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
 /** @import { Interval } from '../lib/time.js' */
 /** @import { StatementResult } from '../search/run.js' */
@@ -7,6 +7,7 @@ import { createCaveatBadge, createCaveatNotice, listCaveats } from '../component
 import { createChart, createSeriesLegend } from '../components/chart.js';
 import { createEventList } from '../components/event-list.js';
 import { createEmptyState, createErrorNotice, getErrorMessage } from '../components/notice.js';
+import { createProgressBadge } from '../components/progress.js';
 import { createResultTable, renderValue } from '../components/table.js';
 import { ApiError } from '../lib/api.js';
 import { createElement, setChildren, setMeter } from '../lib/dom.js';
@@ -117,6 +118,20 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     return [table.element];
   }
 
+  /** @param {StatementResult} result @param {Interval} interval */
+  function showResult(result, interval) {
+    const children = renderResult(result, interval);
+    const scrollTop = body.firstElementChild?.scrollTop ?? 0;
+    if (children[0] !== body.firstElementChild) setChildren(body, children);
+    children[0].scrollTop = scrollTop;
+  }
+
+  /** Shows a first load as it arrives. @param {Interval} interval @param {QueryUpdate} update @param {StatementResult} [partial] */
+  function showUpdate(interval, update, partial) {
+    setChildren(status, [createProgressBadge(update)]);
+    if (partial?.rows.length) showResult(partial, interval);
+  }
+
   /** Marks the result on display with the time at which it was loaded. @param {string} reason */
   function markOutdated(reason) {
     if (!shownResult) return;
@@ -135,15 +150,12 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     /** Runs the query. After a temporary failure the last result stays, marked stale. @param {Interval} interval */
     async refreshPanel(interval) {
       try {
-        const result = await runStatement(sql, interval, signal);
-        if (body.querySelector('details[open]')) {
+        const result = await runStatement(sql, interval, signal, shownResult ? undefined : showUpdate.bind(null, interval));
+        if (shownResult && body.querySelector('details[open]')) {
           setChildren(status, [createElement('span', 'badge', 'paused while an event is open')]);
           return;
         }
-        const children = renderResult(result, interval);
-        const scrollTop = body.firstElementChild?.scrollTop ?? 0;
-        if (children[0] !== body.firstElementChild) setChildren(body, children);
-        children[0].scrollTop = scrollTop;
+        showResult(result, interval);
         const caveats = listCaveats(result);
         setChildren(status, caveats.filter(({ kind }) => kind !== 'warning').map(createCaveatBadge));
         setChildren(warnings, caveats.filter(({ kind }) => kind === 'warning').map(createCaveatNotice));

@@ -8,6 +8,11 @@ import { getCredential } from './session.js';
 /** @typedef {{columns: string[], rows: Value[][], annotations?: Annotation[], next_cursor?: string, warnings?: string[],
  *   stats: Stats}} QueryResult */
 /** @typedef {{start?: string, end?: string}} TimeBounds */
+/** The answer over the files that are done. It has all events within covered.
+ * @typedef {{columns: string[], rows: Value[][], annotations?: Annotation[], covered?: TimeBounds}} PartialResult */
+/** A line of a streamed reply, other than the last.
+ * @typedef {{state: string, elapsed_ms: number, throttled_ms: number, progress: {rows_done: number, rows_total: number},
+ *   result?: PartialResult}} QueryUpdate */
 /** @typedef {TimeBounds & {table: string, search?: string}} EventFilter */
 /** @typedef {{name: string, kind: string, count: number}} Field */
 /** @typedef {{value: Value, count: number}} FieldValue */
@@ -38,13 +43,32 @@ export class ApiError extends Error {
 /** Receives an "unauthenticated" event, whose detail is the kind of credential, when a stored credential is refused. */
 export const apiEvents = new EventTarget();
 
-/** timeoutMs applies to each attempt.
+/** timeoutMs applies to each attempt. With onUpdate, the reply is a stream of queries' updates, and its text is the last line.
  * @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number, timeoutMs?: number,
- *   headers?: Record<string, string>}} RequestOptions */
+ *   headers?: Record<string, string>, onUpdate?: (update: QueryUpdate) => void}} RequestOptions */
+
+/** Returns the first line of body that is no update. @param {ReadableStream} body @param {(update: QueryUpdate) => void} onUpdate */
+async function readLastLine(body, onUpdate) {
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  let [line, lastLine] = ['', ''];
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    for (const [index, part] of chunk.value.split('\n').entries()) {
+      if (index > 0 && line.startsWith('{"partial":true')) onUpdate(parseJson(line));
+      else if (index > 0) lastLine = line;
+      line = index > 0 ? part : line + part;
+    }
+  }
+  if (lastLine === '') throw new Error('the stream ended before its result');
+  return lastLine;
+}
 
 /** Returns the text and the headers of a 2xx reply. It retries what the API marks as temporary; all requests of the UI are idempotent.
  * @param {string} method @param {string} path Relative, so that a reverse proxy can add a prefix. @param {RequestOptions} options */
-export async function sendRequest(method, path, { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs, headers }) {
+export async function sendRequest(
+  method,
+  path,
+  { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs, headers, onUpdate },
+) {
   const credentialKind = path.startsWith('admin/') ? 'admin' : 'key';
   const credential = secret ?? getCredential(credentialKind);
   headers = { ...headers, Authorization: `Bearer ${credential}`, 'Content-Type': 'application/json' };
@@ -61,10 +85,15 @@ export async function sendRequest(method, path, { body, signal, secret, attemptC
         signal: AbortSignal.any([signal, timeout].filter((source) => source !== undefined)),
         body: body === undefined ? undefined : stringifyJson(body),
       });
-      const text = await response.text();
-      if (response.ok && !isSignedOut()) return { text, headers: response.headers };
-      error = decodeError(response.status, text);
-      retryAfterSeconds = Number(response.headers.get('Retry-After')) || 1;
+      const isStream = onUpdate && response.headers.get('Content-Type') === 'application/x-ndjson';
+      const text =
+        isStream && response.body
+          ? await readLastLine(response.body, (update) => isSignedOut() || signal?.aborted || onUpdate(update))
+          : await response.text();
+      const lateFailure = isStream && text.startsWith('{"error":') ? JSON.parse(text) : undefined;
+      if (response.ok && !lateFailure && !isSignedOut()) return { text, headers: response.headers };
+      error = decodeError(lateFailure?.status ?? response.status, text);
+      retryAfterSeconds = lateFailure?.retry_after_seconds ?? (Number(response.headers.get('Retry-After')) || 1);
     } catch {
       signal?.throwIfAborted();
       error = new ApiError(0, {
@@ -124,21 +153,40 @@ export async function readNewestSnapshot(sendRead, signal) {
   return reply;
 }
 
-/** @param {string} path @param {object} body @param {AbortSignal} signal */
-async function readSnapshot(path, body, signal) {
+/** @param {string} path @param {object} body @param {AbortSignal} signal @param {(update: QueryUpdate) => void} [onUpdate] */
+async function readSnapshot(path, body, signal, onUpdate) {
   const key = getCredential('key');
   const reply = await readNewestSnapshot(
     (allowStale, options) =>
-      requestJson('POST', path, { ...options, body: { ...body, allow_stale: allowStale, min_snapshot: minSnapshots.get(key) } }),
+      requestJson('POST', path, {
+        ...options,
+        onUpdate,
+        body: { ...body, allow_stale: allowStale, min_snapshot: minSnapshots.get(key) },
+      }),
     signal,
   );
   minSnapshots.set(key, Math.max(minSnapshots.get(key) ?? 0, reply.stats.snapshot));
   return reply;
 }
 
-/** @param {TimeBounds & {sql: string, cursor?: string}} request @param {AbortSignal} signal @returns {Promise<QueryResult>} */
-export function runQuery(request, signal) {
-  return readSnapshot('v1/query', { ...request, annotate: true }, signal);
+/** Calls onUpdate while the query runs. Each update has the latest partial result, which is the same object until it changes.
+ * @param {TimeBounds & {sql: string, cursor?: string}} request @param {AbortSignal} signal
+ * @param {(update: QueryUpdate) => void} [onUpdate] @returns {Promise<QueryResult>} */
+export async function runQuery(request, signal, onUpdate) {
+  const body = { ...request, annotate: true };
+  if (!onUpdate) return readSnapshot('v1/query', body, signal);
+  /** @type {PartialResult | undefined} */
+  let result;
+  try {
+    return await readSnapshot('v1/query', { ...body, partial_results: true }, signal, (update) => {
+      result = update.result ?? result;
+      onUpdate({ ...update, result });
+    });
+  } catch (error) {
+    // During a rolling upgrade, a gateway of release 0.2.0 refuses partial_results.
+    if (error instanceof ApiError && error.code === 'invalid_request') return readSnapshot('v1/query', body, signal);
+    throw error;
+  }
 }
 
 /** @param {string} traceId @param {AbortSignal} signal

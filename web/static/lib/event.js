@@ -1,5 +1,5 @@
 /** @import { Value } from './json.js' */
-/** @import { Annotation, EncodedEvent, QueryResult } from './api.js' */
+/** @import { Annotation, EncodedEvent, PartialResult } from './api.js' */
 import { spellsNumber } from './json.js';
 
 /** fields is a Map, because a field may be named like a property of Object. The server derives annotation from it.
@@ -10,7 +10,7 @@ export function decodeEvent({ _time, event, annotation = {} }) {
   return { time: _time, fields: new Map(Object.entries(event)), annotation };
 }
 
-/** Returns the events of a SELECT * result, or null for any other result. @param {QueryResult} result */
+/** Returns the events of a SELECT * result, or null for any other result. @param {PartialResult} result */
 export function getResultEvents({ columns, rows, annotations }) {
   const hasEventShape = rows.every(
     ([time, event]) => typeof time === 'string' && event instanceof Object && !Array.isArray(event),

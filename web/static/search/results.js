@@ -1,19 +1,22 @@
 // The area under the query box: a status line, a chart, and events or a table.
 
 /** @import { FieldActions } from '../components/event-details.js' */
-/** @import { QueryResult, Stats } from '../lib/api.js' */
+/** @import { QueryResult, QueryUpdate, Stats } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { ListPosition } from '../lib/list-position.js' */
 /** @import { Interval } from '../lib/time.js' */
+/** @import { StatementResult } from './run.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createChart, createLegend, createSeriesLegend } from '../components/chart.js';
 import { createEventList } from '../components/event-list.js';
 import { createEmptyState, createErrorNotice, reportErrors } from '../components/notice.js';
+import { createProgressNotice } from '../components/progress.js';
 import { createResultTable } from '../components/table.js';
 import { runQuery } from '../lib/api.js';
 import { createButton, createElement, setChildren, showToast } from '../lib/dom.js';
 import { getResultEvents } from '../lib/event.js';
 import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib/format.js';
+import { stringifyJson } from '../lib/json.js';
 import { restoreListPosition, trackListPosition } from '../lib/list-position.js';
 import { runPeriodically } from '../lib/schedule.js';
 import { extractSeries, findPartialTimes } from '../lib/series.js';
@@ -60,6 +63,9 @@ export function createResults(actions, onZoom, pageSignal) {
   );
   const chart = createChart(pageSignal, onZoom);
   const [caveats, overflowNotice, notice] = [createElement('div'), createElement('div'), createElement('div')];
+  const progress = createElement('div');
+  /** The JSON of the partial rows on the screen. */
+  let shownPartialRows = '';
   /** The latest reply behind each part of the page. @type {Map<string, {stats: Stats, warnings?: string[]}>} */
   const replies = new Map();
   const body = createElement('div', 'result-body');
@@ -68,6 +74,7 @@ export function createResults(actions, onZoom, pageSignal) {
     'results',
     createElement('div', 'status-line', total, legend, live, statistics),
     chart.element,
+    progress,
     caveats,
     overflowNotice,
     notice,
@@ -91,6 +98,7 @@ export function createResults(actions, onZoom, pageSignal) {
   trackListPosition(body, () => (describeShownResult?.().search.isFollowing ? undefined : getPinnedInterval()));
 
   function resetBody() {
+    progress.replaceChildren();
     body.scrollTop = 0;
     body.classList.remove('outdated');
   }
@@ -106,9 +114,39 @@ export function createResults(actions, onZoom, pageSignal) {
     setChildren(caveats, listCaveats(...replies.values()).map(createCaveatNotice));
   }
 
+  /** Shows the progress of the rows' query, and the rows so far. While one is open, they stay.
+   * @param {Search} search @param {RegExp | undefined} highlight @param {QueryUpdate} update */
+  function showUpdate(search, highlight, update) {
+    setChildren(progress, [createProgressNotice(update)]);
+    const rows = update.result?.rows.length ? stringifyJson(update.result.rows) : shownPartialRows;
+    if (!update.result || rows === shownPartialRows || (shownPartialRows && body.querySelector('details[open]'))) return;
+    shownPartialRows = rows;
+    body.classList.remove('outdated');
+    const events = getResultEvents(update.result);
+    if (events) {
+      const list = createEventList({ columns: search.columns ?? chooseColumns(events), highlight, actions });
+      list.appendEvents(events.slice(0, pageEventCount));
+      setChildren(body, [list.element]);
+    } else {
+      const table = createResultTable(update.result.columns);
+      table.setResult(update.result);
+      setChildren(body, [table.element]);
+    }
+  }
+
   /** @param {Search} search @param {Interval} interval @param {AbortSignal} signal */
   async function loadHistogram({ table, text }, interval, signal) {
-    const { rows, annotations, stats, wholeInterval } = await runStatement(buildHistogramSql(table, text), interval, signal);
+    const result = await runStatement(buildHistogramSql(table, text), interval, signal, (_, partial) => {
+      if (partial && !replies.has('histogram')) total.textContent = `${drawHistogram(partial, interval)} so far`;
+    });
+    total.textContent = drawHistogram(result, interval);
+    showStats(result.stats);
+    // Its warnings would repeat those of the rows.
+    showCaveats('histogram', { stats: result.stats });
+  }
+
+  /** Returns the text of the total. @param {StatementResult} result @param {Interval} interval */
+  function drawHistogram({ rows, annotations, wholeInterval }, interval) {
     const counts = rows.map(([time, , count], index) => ({
       timeMs: Date.parse(String(time)),
       count: Number(count),
@@ -127,14 +165,11 @@ export function createResults(actions, onZoom, pageSignal) {
     const times = counts.map(({ timeMs }) => timeMs);
     const partialTimes = findPartialTimes(times, stepMs, wholeInterval);
     chart.setData({ type: 'bar', series, interval, stepMs, partialTimes });
-    total.textContent = formatQuantity(
+    setChildren(legend, [series.length > 0 && createLegend({ series, partialTimes }, `per ${formatDuration(stepMs)}`)]);
+    return formatQuantity(
       counts.reduce((sum, { count }) => sum + count, 0),
       'event',
     );
-    setChildren(legend, [series.length > 0 && createLegend({ series, partialTimes }, `per ${formatDuration(stepMs)}`)]);
-    showStats(stats);
-    // Its warnings would repeat those of the rows.
-    showCaveats('histogram', { stats });
   }
 
   /** Shows events, and more of them as the list scrolls.
@@ -245,7 +280,12 @@ export function createResults(actions, onZoom, pageSignal) {
     const sql = buildEventsSql(table, text, pageEventCount);
     const { start, end } = convertToBounds(interval);
     /** @param {string} [cursor] */
-    const loadPage = (cursor) => runQuery({ sql, start, end: isFollowing ? undefined : end, cursor }, signal);
+    const loadPage = (cursor) =>
+      runQuery(
+        { sql, start, end: isFollowing ? undefined : end, cursor },
+        signal,
+        cursor ? undefined : showUpdate.bind(null, search, buildHighlightPattern(text)),
+      );
     const startedAtMs = Date.now();
     function refreshHistogram() {
       const shiftMs = isFollowing ? Date.now() - startedAtMs : 0;
@@ -278,7 +318,7 @@ export function createResults(actions, onZoom, pageSignal) {
   /** @param {Search} search @param {AbortSignal} signal */
   async function showSql(search, signal) {
     const { text, interval } = search;
-    const result = await runStatement(text, interval, signal);
+    const result = await runStatement(text, interval, signal, (update) => showUpdate(search, undefined, update));
     const plot = result.rows.length > 1 ? extractSeries(result, getBucketMs(interval)) : null;
     chart.element.hidden = !plot;
     chart.setData(plot ? { type: 'line', interval, ...plot } : undefined);
@@ -318,13 +358,14 @@ export function createResults(actions, onZoom, pageSignal) {
       body.classList.toggle('outdated', isLoading);
       if (!isLoading) return;
       describeShownResult = undefined;
+      shownPartialRows = '';
       replies.clear();
-      for (const part of [caveats, overflowNotice, notice, live]) part.replaceChildren();
+      for (const part of [progress, caveats, overflowNotice, notice, live]) part.replaceChildren();
     },
     /** @param {unknown} error @param {string} source */
     showError(error, source) {
       describeShownResult = undefined;
-      for (const part of [total, legend, statistics, caveats, body]) part.replaceChildren();
+      for (const part of [total, legend, statistics, progress, caveats, body]) part.replaceChildren();
       chart.element.hidden = true;
       setChildren(notice, [createErrorNotice(error, source)]);
     },

@@ -1,4 +1,4 @@
-/** @import { QueryResult } from '../lib/api.js' */
+/** @import { PartialResult, QueryResult, QueryUpdate } from '../lib/api.js' */
 /** @import { Interval, TimeRange } from '../lib/time.js' */
 import { ApiError, runQuery } from '../lib/api.js';
 import { describeColumns, hasTimeCondition } from '../lib/sql.js';
@@ -14,7 +14,9 @@ import {
 import { expandInterval } from './statement.js';
 
 /** wholeInterval is the part of the range whose events had all become visible.
- * @typedef {QueryResult & ReturnType<typeof describeColumns> & {wholeInterval: Interval}} StatementResult */
+ * @typedef {PartialResult & ReturnType<typeof describeColumns> & {wholeInterval: Interval}} StatementResult */
+/** Gets each update, and the partial result if that has changed.
+ * @typedef {(update: QueryUpdate, partial?: StatementResult) => void} UpdateHandler */
 
 const maxBucketCount = 120;
 
@@ -42,13 +44,30 @@ export function relocateError(error, mapPosition) {
   return error;
 }
 
+/** @param {PartialResult} result @param {Interval} interval @returns {Interval} */
+function getCoveredInterval({ covered }, { startMs, endMs }) {
+  if (!covered) return { startMs: Infinity, endMs };
+  return { startMs: covered.start ? Date.parse(covered.start) : startMs, endMs: covered.end ? Date.parse(covered.end) : endMs };
+}
+
 /** Runs SQL that may use $interval over a time range.
- * @param {string} source @param {Interval} interval @param {AbortSignal} signal @returns {Promise<StatementResult>} */
-export async function runStatement(source, interval, signal) {
+ * @param {string} source @param {Interval} interval @param {AbortSignal} signal @param {UpdateHandler} [onUpdate]
+ * @returns {Promise<QueryResult & StatementResult>} */
+export async function runStatement(source, interval, signal, onUpdate) {
   const { sql, getSourcePosition } = expandInterval(source, getBucketMs(interval));
   const sentAtMs = Date.now();
+  /** @type {PartialResult | undefined} */
+  let previous;
+  /** @param {QueryUpdate} update */
+  function forwardUpdate(update) {
+    const partial = update.result === previous ? undefined : (previous = update.result);
+    onUpdate?.(
+      update,
+      partial && { ...partial, wholeInterval: getCoveredInterval(partial, interval), ...describeColumns(sql, partial.columns) },
+    );
+  }
   try {
-    const result = await runQuery({ sql, ...convertToBounds(interval) }, signal);
+    const result = await runQuery({ sql, ...convertToBounds(interval) }, signal, onUpdate && forwardUpdate);
     const warnings = result.warnings ?? [];
     if (hasTimeCondition(sql)) {
       const range = formatRange(convertToRange(interval));
