@@ -13,13 +13,13 @@ type entry struct {
 	extraMask uint16
 }
 
-// The kinds of entries.
+// The kinds of entries. The assembly tests them as bits.
 const (
-	kindMatch = iota
-	kindLiteral
-	kindSubtable
-	kindEndOfBlock
-	kindInvalid
+	kindMatch      = 0
+	kindLiteral    = 1
+	kindSubtable   = 2
+	kindEndOfBlock = 4
+	kindInvalid    = 8
 )
 
 // decodeValue returns the value plus the extra bits that follow the code in buffer.

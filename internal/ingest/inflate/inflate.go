@@ -1,7 +1,7 @@
 // Package inflate decompresses DEFLATE (RFC 1951) and its gzip and zlib containers from one buffer into another.
 //
 // Streaming decoders read a byte at a time and copy through a 32 KiB window. With the whole input and output in memory, this
-// one loads 8 bytes at a time and copies matches in blocks (journal/ingest-speed.md). All accesses are bounds-checked.
+// one loads 8 bytes at a time and copies matches in blocks (journal/ingest-speed.md). On amd64 the inner loop is in assembly.
 package inflate
 
 import (
@@ -188,7 +188,7 @@ func (d *Decoder) readCodes(r *bitReader) error {
 
 // decodeBlock decodes symbols into window[size:] until the end of the block, and returns the new size.
 func (c *codes) decodeBlock(r *bitReader, window []byte, size int) (int, error) {
-	size, err := c.decodeSymbols(r, window, size)
+	size, err := c.decodeSymbols(r, window, c.decodeInnerSymbols(r, window, size))
 	if err != io.ErrUnexpectedEOF || r.isOverrun() { //nolint:errorlint // It is not wrapped.
 		return size, err
 	}

@@ -46,7 +46,17 @@ func generateInput(random *rand.Rand) (data []byte) {
 	return data
 }
 
-func TestRoundTrip(t *testing.T) {
+// runWithEachLoop runs test with the loop that this processor uses, and with the portable one.
+func runWithEachLoop(t *testing.T, test func(*testing.T)) {
+	t.Run("native", test)
+	defer func(previous bool) { usesAssembly = previous }(usesAssembly)
+	usesAssembly = false
+	t.Run("portable", test)
+}
+
+func TestRoundTrip(t *testing.T) { runWithEachLoop(t, testRoundTrip) }
+
+func testRoundTrip(t *testing.T) {
 	var decoder Decoder
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
@@ -103,7 +113,9 @@ func requireSameAsStandard(t *testing.T, output, input []byte) {
 	require.True(t, bytes.Equal(expected, actual))
 }
 
-func TestDamagedInput(t *testing.T) {
+func TestDamagedInput(t *testing.T) { runWithEachLoop(t, testDamagedInput) }
+
+func testDamagedInput(t *testing.T) {
 	random, output := rand.New(rand.NewPCG(3, 4)), make([]byte, 0, testOutputLimit+OutputSlack)
 	for range 100 {
 		compressed := compress(flate.NewWriter, random.IntN(12)-2, generateInput(random))
