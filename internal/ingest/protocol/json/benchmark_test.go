@@ -29,7 +29,7 @@ func reportPerEvent(b *testing.B) {
 }
 
 func BenchmarkDecode(b *testing.B) {
-	for _, shape := range workload.Shapes {
+	for _, shape := range append(workload.Shapes, workload.Kubernetes, workload.Journald) {
 		b.Run(shape.String(), func(b *testing.B) {
 			protocoltest.Benchmark(b, json.Decode, generateBodies(shape, workload.RequestEventCount))
 		})

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"math/bits"
 	"unicode/utf16"
 	"unicode/utf8"
 
@@ -19,24 +18,6 @@ var (
 
 	escapedBytes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 )
-
-// findSpecial returns the offset of the next quote, backslash or control
-// character, or len(data). It tests eight bytes at a time: a subtraction sets
-// the high bit of a byte that is too small, and only later bytes see its borrow.
-func findSpecial(data []byte, offset int) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	for ; offset+8 <= len(data); offset += 8 {
-		word := binary.LittleEndian.Uint64(data[offset : offset+8])
-		// XOR with 2 swaps the quote and the space, so one comparison covers the quote and the control characters.
-		if matches := ((word ^ ones*2 - ones*0x21) | (word ^ ones*'\\' - ones)) &^ word & highBits; matches != 0 {
-			return offset + bits.TrailingZeros64(matches)/8
-		}
-	}
-	for offset < len(data) && data[offset] != '"' && data[offset] != '\\' && data[offset] >= ' ' {
-		offset++
-	}
-	return offset
-}
 
 // ScanString scans the string whose opening quote is at offset. The value
 // aliases Data if it has no escapes, and is otherwise valid until the next call.

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package jsonscan
+
+func findSpecial(data []byte, offset int) int { return findSpecialPortably(data, offset) }
