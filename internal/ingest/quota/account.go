@@ -14,12 +14,9 @@ type Account struct {
 
 	mutex sync.Mutex
 	lease lease
-	// owners are the tenant's owner in membership and its successors.
-	membership *membership
-	owners     []*peer
 }
 
-// NewAccount returns an account with no tokens. Keep it for as long as the tenant exists.
+// NewAccount returns an account with its initial tokens. Keep it for as long as the tenant exists.
 func (l *Limiter) NewAccount(ref tenant.Ref) *Account {
 	return &Account{limiter: l, ref: ref}
 }
@@ -35,22 +32,19 @@ func (a *Account) Check(limits *tenant.Limits, revision int64) Refusal {
 
 // Charge admits or refuses a decoded request that passed Check. It waits for the owner if the lease cannot pay.
 func (a *Account) Charge(cost Amount) Refusal {
+	current := a.limiter.membership.Load()
 	a.mutex.Lock()
-	if current := a.limiter.membership.Load(); current != a.membership {
-		a.membership, a.owners = current, current.findOwners(a.ref)
-	}
-	owners, settings := a.owners, a.membership.settings
 	if failpoint.IsSet("disable/admission") {
 		a.lease.tokens = a.lease.tokens.add(cost)
 	}
-	isPaid, request := a.lease.take(a.limiter.getNow(), cost, settings)
+	isPaid, request := a.lease.take(a.limiter.getNow(), cost, current.settings)
 	a.mutex.Unlock()
 
 	switch {
 	case !isPaid:
-		return a.sendRequest(owners, request, settings)
+		return a.sendRequest(current, request)
 	case request != nil:
-		go a.sendRequest(owners, request, settings)
+		go a.sendRequest(current, request)
 	}
 	return Refusal{}
 }
@@ -75,8 +69,9 @@ func (a *Account) GetReportedRate() Amount {
 	return a.lease.admitted.getRate(now)
 }
 
-// sendRequest asks the first of owners that answers.
-func (a *Account) sendRequest(owners []*peer, request *leaseRequest, settings cluster) Refusal {
+// sendRequest asks the first that answers of the tenant's owner in current and its successors.
+func (a *Account) sendRequest(current *membership, request *leaseRequest) Refusal {
+	owners := current.findOwners(a.ref)
 	request.Tenant, request.Gateway = a.ref, a.limiter.name
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -99,5 +94,5 @@ func (a *Account) sendRequest(owners []*peer, request *leaseRequest, settings cl
 	if request.Cost != (Amount{}) {
 		a.limiter.fallbackCount.Add(1)
 	}
-	return a.lease.applyFailure(a.limiter.getNow(), request, settings)
+	return a.lease.applyFailure(a.limiter.getNow(), request, current.settings)
 }

@@ -17,7 +17,7 @@ const (
 	reportInterval = 500 * time.Millisecond
 	// throttledPeriod is how long after its last refusal a tenant counts as over its quota.
 	throttledPeriod = 2 * time.Second
-	// idleTimeout is how long unused tokens and rate reports are kept.
+	// idleTimeout is how long rate reports, and unused tokens beyond the even share, are kept.
 	idleTimeout = time.Minute
 )
 
@@ -32,13 +32,16 @@ type cluster struct {
 // passes the outcome to applyGrant or applyFailure.
 //
 // Invariants:
-//  1. While the owner answers, every admitted request is paid for with tokens from the owner's ledger.
+//  1. While the owner answers, every admitted request is paid for with tokens from the owner's ledger, or with the even share
+//     that each lease starts with. That equals tokens which were leased long ago, and spares a small tenant a call from each gateway.
 //  2. While the owner answers, a request is refused only if the ledger refused it, or refused another and the time that it
 //     named has not passed. An empty lease is never a reason, so a gateway that has not seen the tenant refuses nothing.
 type lease struct {
 	quota    Quota
 	revision int64
 	tokens   Amount
+	// hasInitialTokens is set once tokens has received the even share of quota.
+	hasInitialTokens bool
 	// uncheckedTokens is the part of tokens for which check has not passed a request yet. A request is charged only after it has
 	// waited and been decoded, so the same tokens would otherwise pass every request that arrives meanwhile.
 	uncheckedTokens Amount
@@ -95,8 +98,10 @@ func (l *lease) check(now time.Duration) Refusal {
 // take pays for cost from the lease. If isPaid is false, the returned request decides. Otherwise the request, if not nil,
 // is a prefetch to send in the background.
 func (l *lease) take(now time.Duration, cost Amount, settings cluster) (isPaid bool, request *leaseRequest) {
-	if now-l.admitted.updatedAt > idleTimeout {
-		l.tokens = Amount{}
+	if !l.hasInitialTokens {
+		l.tokens, l.hasInitialTokens = l.tokens.atLeast(l.getEvenShare(settings)), true
+	} else if now-l.admitted.updatedAt > idleTimeout {
+		l.tokens = l.tokens.atMost(l.getEvenShare(settings))
 	}
 	held := l.tokens.atMost(cost)
 	l.tokens = l.tokens.subtract(held)
@@ -142,11 +147,15 @@ func (l *lease) addressRequest(now time.Duration, request *leaseRequest, ownerNa
 	l.ownerName = ownerName
 }
 
+func (l *lease) getEvenShare(settings cluster) Amount {
+	return l.quota.Burst.scale(evenLeaseFraction / float64(settings.gatewayCount))
+}
+
 // getTarget returns the number of tokens that this gateway should hold.
 func (l *lease) getTarget(now time.Duration, settings cluster) Amount {
 	ownRate := l.admitted.getRate(now)[Bytes]
 	demandShare := ownRate / (ownRate + l.othersRate[Bytes] + 1)
-	return l.quota.Burst.scale(evenLeaseFraction/float64(settings.gatewayCount) + demandLeaseFraction*demandShare)
+	return l.getEvenShare(settings).add(l.quota.Burst.scale(demandLeaseFraction * demandShare))
 }
 
 // applyGrant records the owner's answer to request, and returns the decision on request.Cost.

@@ -314,3 +314,18 @@ func TestLedgerWithDebtIsNotIdle(t *testing.T) {
 	require.False(t, state.isIdle(500*time.Second))
 	require.True(t, state.isIdle(1001*time.Second))
 }
+
+func TestSmallTenantNeedsNoLeaseRequest(t *testing.T) {
+	s := newSimulation(40, tenant.DefaultLimits())
+	result := s.runTraffic(12*time.Hour, traffic{eventsPerSecond: 2, requestEvents: 120, gatewayCount: 40})
+	require.Greater(t, result.admittedRequests, 600)
+	require.Zero(t, result.refusedRequests)
+	require.Zero(t, result.leaseRequests)
+}
+
+func TestIdleGatewaysDoNotRenewTheirInitialTokens(t *testing.T) {
+	const rate, burst, duration = 1, 100_000, 24 * time.Hour
+	s := newSimulation(10, tenant.Limits{IngestEventsPerSecond: rate, IngestBurstEvents: burst})
+	result := s.runTraffic(duration, traffic{eventsPerSecond: 20, requestEvents: 400, gatewayCount: 10})
+	require.LessOrEqual(t, float64(result.admittedEvents), rate*duration.Seconds()+1.1*burst)
+}
