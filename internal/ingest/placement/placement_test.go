@@ -177,3 +177,18 @@ func TestShardSpansReplicaSetsAndFollowsTheSharedPartitions(t *testing.T) {
 		require.Len(t, replicaSets, sharedShardSize)
 	}
 }
+
+func BenchmarkGetSharedShard(b *testing.B) {
+	for _, partitionCount := range []int{600, 2000} {
+		partitions := newPartitions(partitionCount, 0, 48)
+		for index := range partitions {
+			partitions[index].ReplicaSet = fmt.Sprint(index % 48 / 3)
+		}
+		topology := NewTopology(partitions)
+		b.Run(fmt.Sprint(partitionCount), func(b *testing.B) {
+			for index := 0; b.Loop(); index++ {
+				topology.GetSharedShard(tenant.Ref{ID: fmt.Sprint("tenant-", index)})
+			}
+		})
+	}
+}

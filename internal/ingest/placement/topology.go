@@ -32,6 +32,8 @@ type Partition struct {
 type Topology struct {
 	partitions       []Partition
 	shared, overflow []Partition
+	// sharedNames is parallel to shared.
+	sharedNames []string
 	// sharedIdentity is equal in topologies with equal shared partitions.
 	sharedIdentity unique.Handle[string]
 }
@@ -43,7 +45,7 @@ func NewTopology(partitions []Partition) *Topology {
 		if partition.IsOverflow {
 			topology.overflow = append(topology.overflow, partition)
 		} else {
-			topology.shared = append(topology.shared, partition)
+			topology.shared, topology.sharedNames = append(topology.shared, partition), append(topology.sharedNames, formatName(partition))
 		}
 	}
 	topology.sharedIdentity = unique.Make(fmt.Sprint(topology.shared))
@@ -61,23 +63,30 @@ func (t *Topology) GetSharedShard(owner tenant.Ref) []uint32 {
 	if failpoint.IsSet("disable/shuffle-sharding") {
 		owner = tenant.Ref{} // Every tenant gets the same shard.
 	}
-	ranked := rankPartitions(owner, t.shared)
-	var chosen []Partition
-	for _, isConflict := range []func(a, b Partition) bool{
-		func(a, b Partition) bool {
+	// Every tenant does this again when a shared partition moves, so it searches the scores and sorts nothing.
+	scores := shuffleshard.ComputeScores(owner.ID, t.sharedNames)
+	chosen := make([]*Partition, 0, sharedShardSize)
+	for _, isConflict := range []func(a, b *Partition) bool{
+		func(a, b *Partition) bool {
 			return a.Leader == b.Leader || a.Writer == b.Writer || a.ReplicaSet == b.ReplicaSet
 		},
-		func(a, b Partition) bool { return a.Leader == b.Leader || a.Writer == b.Writer },
-		func(a, b Partition) bool { return a.Leader == b.Leader },
-		func(a, b Partition) bool { return a.ID == b.ID },
+		func(a, b *Partition) bool { return a.Leader == b.Leader || a.Writer == b.Writer },
+		func(a, b *Partition) bool { return a.Leader == b.Leader },
+		func(a, b *Partition) bool { return a.ID == b.ID },
 	} {
-		for _, candidate := range ranked {
-			if len(chosen) == sharedShardSize {
+		for len(chosen) < sharedShardSize {
+			var best *Partition
+			var bestScore uint64
+			for index, score := range scores {
+				candidate := &t.shared[index]
+				if score >= bestScore && !slices.ContainsFunc(chosen, func(other *Partition) bool { return isConflict(candidate, other) }) {
+					best, bestScore = candidate, score
+				}
+			}
+			if best == nil {
 				break
 			}
-			if !slices.ContainsFunc(chosen, func(other Partition) bool { return isConflict(candidate, other) }) {
-				chosen = append(chosen, candidate)
-			}
+			chosen = append(chosen, best)
 		}
 	}
 	ids := make([]uint32, len(chosen))
@@ -103,7 +112,7 @@ func (o OverflowOrder) GetReserved() []uint32 {
 // GetOverflowOrder returns the overflow partitions in the order in which owner uses them.
 func (t *Topology) GetOverflowOrder(owner tenant.Ref) OverflowOrder {
 	reserved, free, foreign := []uint32{}, []uint32(nil), []uint32(nil)
-	for _, partition := range rankPartitions(owner, t.overflow) {
+	for _, partition := range shuffleshard.Select(owner.ID, t.overflow, formatName, len(t.overflow)) {
 		switch {
 		case partition.ReservedFor == owner:
 			reserved = append(reserved, partition.ID)
@@ -127,6 +136,5 @@ func (t *Topology) CountReservations() map[tenant.Ref]int {
 	return counts
 }
 
-func rankPartitions(owner tenant.Ref, partitions []Partition) []Partition {
-	return shuffleshard.Select(owner.ID, partitions, func(p Partition) string { return strconv.FormatUint(uint64(p.ID), 10) }, len(partitions))
-}
+// formatName returns the name by which a partition is ranked.
+func formatName(partition Partition) string { return strconv.FormatUint(uint64(partition.ID), 10) }

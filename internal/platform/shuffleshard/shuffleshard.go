@@ -50,6 +50,15 @@ func SelectAcrossZones[Member any](key string, members []Member, getNameAndZone 
 	return slices.Concat(rounds...)[:min(count, len(members))]
 }
 
+// ComputeScores returns the score of each name for key. Select ranks the highest first.
+func ComputeScores(key string, names []string) []uint64 {
+	seed, scores := xxh3.HashString(key), make([]uint64, len(names))
+	for index, name := range names {
+		scores[index] = xxh3.HashStringSeed(name, seed)
+	}
+	return scores
+}
+
 // Pick returns the index of the name that Select would rank first for key, or -1 if names is empty.
 func Pick(key string, names []string) int {
 	seed := xxh3.HashString(key)
