@@ -89,7 +89,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
 		group.Go(func() { tracker.Run(ctx) })
-		candidate.Run(ctx, backups.Run, func(ctx context.Context, leadership *metastore.Leadership) error {
+		runPartitions := func(ctx context.Context, leadership *metastore.Leadership) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{
 				Partitions: m.metastore.PartitionStore, Records: m.metastore.RecordStore, RPC: m.RPC,
 				Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
@@ -97,7 +97,8 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 				DropDuplicatePointers: func(ctx context.Context) error { return candidate.DropDuplicatePointers(ctx, winnerFinder) },
 			})
 			return nil
-		})
+		}
+		m.RunWhileUnimpaired(ctx, func(ctx context.Context) { candidate.Run(ctx, backups.Run, runPartitions) })
 		group.Wait()
 		return nil
 	})

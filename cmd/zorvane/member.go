@@ -104,7 +104,7 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 }
 
 // runStoreClient is runMember for a client of the object store. The node runs while it tests the endpoints, so one that is
-// down does not delay it, and ends with an error if one fails the test.
+// down does not delay it, and ends with an error if one fails the test. It gives up its work while only it cannot reach them.
 func (f memberFlags) runStoreClient(ctx context.Context, role string, flags objstore.Flags, run func(context.Context, member, *objstore.Store) error) error {
 	return f.runMember(ctx, role, func(m member) error {
 		store, err := m.openObjectStore(ctx, flags)
@@ -113,6 +113,11 @@ func (f memberFlags) runStoreClient(ctx context.Context, role string, flags objs
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return store.CheckEndpoints(ctx, flags.IsReadOnly) })
+		group.Go(func() error {
+			checker := &catalog.LocationChecker{Node: m.Node, Views: m.views}
+			store.MonitorLinks(ctx, objstore.LinkMonitor{IsReadOnly: flags.IsReadOnly, IsReachedByOthers: checker.IsReachedByCatalog, Report: m.SetImpairment})
+			return nil
+		})
 		group.Go(func() error { return run(ctx, m, store) })
 		return group.Wait()
 	})
@@ -128,6 +133,7 @@ func (m member) openObjectStore(ctx context.Context, flags objstore.Flags) (*obj
 	if err != nil {
 		return nil, err
 	}
+	store.RegisterMetrics(m.Metrics)
 	store.SetZoneLookup(func(ctx context.Context) (map[string]string, error) { return backup.LookUpStoreZones(ctx, m.metastore) })
 	if checker.Store = store; !flags.IsReadOnly {
 		go checker.FollowLocations(ctx)

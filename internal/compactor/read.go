@@ -99,7 +99,10 @@ func loadRanges(ctx context.Context, store *objstore.Store, memory *arena, packs
 					return err
 				}
 				defer inFlightBytes.Release(size)
-				err := store.ReadInto(readContext, packs[r.pack], r.offset+start, buffer[start:start+size])
+				store, err := store.WaitForReadShare(readContext, objstore.MaintenanceFlow)
+				if err == nil {
+					err = store.ReadInto(readContext, packs[r.pack], r.offset+start, buffer[start:start+size])
+				}
 				if isAbsent(err) {
 					return nil // The checksums below fail for exactly the inputs that are affected.
 				}

@@ -43,6 +43,8 @@ type Node struct {
 	Lease  LeaseID `json:"lease,omitempty"`
 	// IsStopping is true while a live process shuts down. It may return soon.
 	IsStopping bool `json:"stopping,omitempty"`
+	// IsImpaired is true while a live process cannot do work that its peers can, as without a path to the object store.
+	IsImpaired bool `json:"impaired,omitempty"`
 	// DownSince is when this process first saw the node without a lease, for use with time.Since. It is zero if IsLive.
 	DownSince time.Time `json:"-"`
 }
@@ -52,7 +54,7 @@ func (n Node) GetNameAndZone() (name, zone string) { return n.Name, n.Zone }
 
 // IsAvailable reports whether the node should be given new work.
 func (n Node) IsAvailable() bool {
-	return n.IsLive && !n.IsDraining && !n.IsStopping
+	return n.IsLive && !n.IsDraining && !n.IsStopping && !n.IsImpaired
 }
 
 // IsOutdated reports whether the node last registered with a release that shares no cluster version with this one.

@@ -26,7 +26,7 @@ func TestRaiseAndRegistrationOfAnOutdatedNodeExcludeEachOther(t *testing.T) {
 		require.NoError(t, err)
 		raised := make(chan error)
 		time.AfterFunc(time.Duration(index)*10*time.Microsecond, func() { raised <- client.RaiseClusterVersion(ctx, release.MaxClusterVersion+1) })
-		registration := &Registration{client: client.connection, node: clusterview.Node{Name: fmt.Sprint("writer-", index), MaxClusterVersion: release.MaxClusterVersion}}
+		registration := &Registration{process: new(node.Node), client: client.connection, node: clusterview.Node{Name: fmt.Sprint("writer-", index), MaxClusterVersion: release.MaxClusterVersion}}
 		if _, err := registration.startSession(ctx, false); err == nil {
 			require.True(t, apierror.HasCode(<-raised, "nodes_outdated"))
 		} else {
@@ -64,7 +64,7 @@ func TestFirstClusterVersionEndsOnlyOnceNoneOfItsNodesRuns(t *testing.T) {
 		clientv3.OpPut(schema.ClusterVersionKey, schema.EncodeClusterVersion(1)), clientv3.OpPut(schema.SessionPrefix+"old-writer", schema.EncodeValue(schema.Session{})),
 	}, nil)
 	require.NoError(t, err)
-	registration := &Registration{client: client.connection, node: clusterview.Node{Name: "gateway-0"}}
+	registration := &Registration{process: new(node.Node), client: client.connection, node: clusterview.Node{Name: "gateway-0"}}
 	_, err = registration.startSession(ctx, false)
 	require.ErrorContains(t, err, "the cluster has version 1")
 	require.ErrorContains(t, client.endFirstClusterVersion(ctx), "stop old-writer")
@@ -98,7 +98,7 @@ func TestNodeNeitherRegistersNorLeadsBesideANodeOfTheFirstRelease(t *testing.T) 
 				_, err := client.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(struct{}{}))}, nil)
 				require.NoError(t, err)
 			}
-			registration := &Registration{client: client.connection, node: clusterview.Node{Name: "catalog-1"}}
+			registration := &Registration{process: new(node.Node), client: client.connection, node: clusterview.Node{Name: "catalog-1"}}
 			_, err := registration.startSession(ctx, false)
 			assert.ErrorIs(t, err, errFirstClusterVersion)
 			_, err = client.tryCampaign(ctx, "catalog-1")

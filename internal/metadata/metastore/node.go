@@ -32,12 +32,14 @@ var (
 type Registration struct {
 	client     *connection
 	node       clusterview.Node
-	failNode   func(error)
+	process    *node.Node
 	lease      atomic.Int64
 	isStopping atomic.Bool
 	isReplaced atomic.Bool
-	cancel     context.CancelFunc
-	done       chan struct{}
+	// updateMutex keeps an older session value from overtaking a newer one.
+	updateMutex sync.Mutex
+	cancel      context.CancelFunc
+	done        chan struct{}
 }
 
 // Register registers a node in the background, and again whenever its lease has expired. It does not wait for the
@@ -46,7 +48,7 @@ type Registration struct {
 func (c NodeStore) Register(n *node.Node) *Registration {
 	ctx, cancel := context.WithCancel(context.Background())
 	record := clusterview.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Release: release.GetName(), MaxClusterVersion: release.MaxClusterVersion}
-	r := &Registration{client: c.connection, node: record, failNode: n.Fail, cancel: cancel, done: make(chan struct{})}
+	r := &Registration{client: c.connection, node: record, process: n, cancel: cancel, done: make(chan struct{})}
 	c.etcd.StartBackground(ctx, r.run)
 	return r
 }
@@ -80,6 +82,17 @@ func (r *Registration) CheckName() error {
 // MarkStopping sets [clusterview.Node.IsStopping] for the rest of this registration.
 func (r *Registration) MarkStopping(ctx context.Context) error {
 	r.isStopping.Store(true)
+	return r.updateSession(ctx)
+}
+
+func (r *Registration) encodeSession() string {
+	_, impairment := r.process.GetImpairment()
+	return schema.EncodeValue(schema.Session{IsStopping: r.isStopping.Load(), IsImpaired: impairment != nil})
+}
+
+func (r *Registration) updateSession(ctx context.Context) error {
+	r.updateMutex.Lock()
+	defer r.updateMutex.Unlock()
 	lease := clientv3.LeaseID(r.GetLease())
 	if lease == 0 {
 		return nil
@@ -87,7 +100,7 @@ func (r *Registration) MarkStopping(ctx context.Context) error {
 	key := schema.SessionPrefix + r.node.Name
 	_, err := r.client.etcd.RunTransaction(ctx,
 		[]clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(key), "=", lease)},
-		[]clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(schema.Session{IsStopping: true}), clientv3.WithLease(lease))}, nil)
+		[]clientv3.Op{clientv3.OpPut(key, r.encodeSession(), clientv3.WithLease(lease))}, nil)
 	return err
 }
 
@@ -101,6 +114,7 @@ func (r *Registration) run(ctx context.Context) {
 	defer close(r.done)
 	var delay retry.Backoff
 	for isRenewal := false; ; {
+		impairmentChanged, _ := r.process.GetImpairment()
 		lease, err := r.startSession(ctx, isRenewal)
 		if errors.Is(err, errFirstClusterVersion) {
 			if err = r.client.endFirstClusterVersion(ctx); err == nil {
@@ -113,11 +127,11 @@ func (r *Registration) run(ctx context.Context) {
 			delay, isRenewal = retry.Backoff{}, true
 			r.client.setWaitReason(nil) // Another node may have raised the cluster version.
 			r.lease.Store(int64(lease))
-			r.maintainSession(ctx, lease)
+			r.maintainSession(ctx, lease, impairmentChanged)
 			r.lease.Store(0)
 			err = metaapi.ErrLeaseExpired
 		} else if errors.As(err, new(release.UnsupportedVersionError)) || errors.Is(err, errNameOfOtherRole) {
-			r.failNode(err)
+			r.process.Fail(err)
 			return
 		}
 		if !delay.Wait(ctx) {
@@ -129,7 +143,7 @@ func (r *Registration) run(ctx context.Context) {
 
 // maintainSession renews lease until it expires, ctx ends or the session is lost. A process that registers under the same name detaches
 // the session key from lease, whose renewals still succeed.
-func (r *Registration) maintainSession(ctx context.Context, lease clientv3.LeaseID) {
+func (r *Registration) maintainSession(ctx context.Context, lease clientv3.LeaseID, impairmentChanged <-chan struct{}) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -141,7 +155,25 @@ func (r *Registration) maintainSession(ctx context.Context, lease clientv3.Lease
 			}
 		}
 	})
+	group.Go(func() { r.publishImpairments(ctx, impairmentChanged) })
 	r.client.etcd.MaintainLease(ctx, lease, SessionTTL)
+}
+
+// publishImpairments updates the session after each change of the node's impairment, of which changed signals the first, until ctx ends.
+func (r *Registration) publishImpairments(ctx context.Context, changed <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		changed, _ = r.process.GetImpairment()
+		for delay := (retry.Backoff{}); r.updateSession(ctx) != nil; {
+			if !delay.Wait(ctx) {
+				return
+			}
+		}
+	}
 }
 
 // isSessionLost reports whether another process has certainly replaced or deleted the node's session.
@@ -189,7 +221,7 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 			}
 			record.IsDraining = previous.IsDraining
 		}
-		putSession := clientv3.OpPut(sessionKey, schema.EncodeValue(schema.Session{IsStopping: r.isStopping.Load()}), clientv3.WithLease(lease))
+		putSession := clientv3.OpPut(sessionKey, r.encodeSession(), clientv3.WithLease(lease))
 		return append(current.PlanPut(nodeKey, schema.EncodeValue(record)), putSession), nil
 	})
 	if err != nil {

@@ -108,11 +108,11 @@ func applySession(b clusterview.Builder, name string, stored *mvccpb.KeyValue, i
 	}
 	n := b.EditNode(name)
 	if isDeleted {
-		n.IsLive, n.Lease, n.IsStopping, n.DownSince = false, 0, false, time.Now()
+		n.IsLive, n.Lease, n.IsStopping, n.IsImpaired, n.DownSince = false, 0, false, false, time.Now()
 		return nil
 	}
 	value, err := schema.DecodeValue[schema.Session](stored)
-	n.IsLive, n.Lease, n.IsStopping, n.DownSince = true, stored.Lease, value.IsStopping, time.Time{}
+	n.IsLive, n.Lease, n.IsStopping, n.IsImpaired, n.DownSince = true, stored.Lease, value.IsStopping, value.IsImpaired, time.Time{}
 	return err
 }
 

@@ -58,6 +58,7 @@ type Node struct {
 	callServer     *rpc.Server
 	readinessCheck atomic.Pointer[func() error]
 	waitReason     atomic.Pointer[error]
+	impairment     impairment
 	failure        chan error
 }
 

@@ -26,6 +26,9 @@ func (n *Node) checkReadiness() error {
 	if reason := n.waitReason.Load(); reason != nil && *reason != nil {
 		return *reason
 	}
+	if _, reason := n.GetImpairment(); reason != nil {
+		return reason
+	}
 	if check := n.readinessCheck.Load(); check != nil {
 		return (*check)()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // A query is interactive while it is a short refresh or prefetch, and otherwise elastic. Each class of a tenant is a flow of its own
@@ -17,10 +18,17 @@ const (
 )
 
 // classJobs holds a query's jobs in the worker's schedulers for one class.
-type classJobs struct{ cpu, reads *fairqueue.Job }
+type classJobs struct {
+	cpu, reads *fairqueue.Job
+	// storeFlow is the class's share of the object store's request rate.
+	storeFlow objstore.Flow
+}
 
 func (w *Worker) newClassJobs(flowName string, weight float64, rank *queryRank) classJobs {
-	return classJobs{cpu: w.cpu.NewRankedJob(flowName, weight, &rank.value), reads: w.reads.NewRankedJob(flowName, weight, &rank.value)}
+	return classJobs{
+		cpu: w.cpu.NewRankedJob(flowName, weight, &rank.value), reads: w.reads.NewRankedJob(flowName, weight, &rank.value),
+		storeFlow: objstore.Flow{Name: flowName, Weight: weight},
+	}
 }
 
 func (q *Query) isInteractive() bool {

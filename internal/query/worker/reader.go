@@ -97,6 +97,10 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 		return nil, err
 	}
 	defer tenantSlot.ReleaseCost(cost)
+	store, err := query.worker.store.WaitForReadShare(ctx, query.getJobs().storeFlow)
+	if err != nil {
+		return nil, err
+	}
 	releaseAdmission, err := query.admitRead(ctx, location.Size)
 	if err != nil {
 		return nil, err
@@ -116,9 +120,9 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 	query.worker.metrics.objectBytes.Add(float64(location.Size))
 	data := make([]byte, location.Size)
 	if r.location == "" {
-		err = query.worker.store.ReadInto(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset+location.Offset, data)
+		err = store.ReadInto(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset+location.Offset, data)
 	} else {
-		err = query.worker.store.ReadCopyInto(ctx, r.location, file.Object, file.Offset+location.Offset, data)
+		err = store.ReadCopyInto(ctx, r.location, file.Object, file.Offset+location.Offset, data)
 	}
 	switch {
 	case err == nil:

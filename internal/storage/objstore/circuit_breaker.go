@@ -43,10 +43,10 @@ func (s *Store) EnableCircuitBreakers(reportOpen func(location string)) {
 	}
 }
 
-// runAttempt is [transfer.run], unless the endpoint's circuit breaker is open.
+// runAttempt is [transfer.run], unless the endpoint's circuit breaker is open or its link is down.
 func (e *endpoint) runAttempt(ctx context.Context, progress *transfer, size int64, attempt func(context.Context) error) error {
 	if e.breaker == nil {
-		return progress.run(ctx, size, attempt)
+		return e.link.runAttempt(ctx, func(ctx context.Context) error { return progress.run(ctx, size, attempt) })
 	}
 	if err := e.breaker.checkClosed(); err != nil {
 		return err

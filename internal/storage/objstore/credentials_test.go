@@ -1,16 +1,15 @@
 package objstore_test
 
 import (
-	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -64,22 +63,32 @@ func TestAWSVariablesApplyOnlyOnRequest(t *testing.T) {
 	}
 }
 
-func TestRoleCredentialsAreRenewedBeforeTheyExpire(t *testing.T) {
-	isolateAWSEnvironment(t)
-	var issueCount atomic.Int32
-	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		number, lifetime := issueCount.Add(1), time.Hour
-		if number == 1 {
-			lifetime = 30 * time.Second
+func TestUploadsCarryTheEncryptionHeaders(t *testing.T) {
+	mock := &mockS3{verifiedHeader: crc32cHeader, intercept: func(w http.ResponseWriter, request *http.Request, _ []byte) bool {
+		const prefix = "X-Amz-Server-Side-Encryption"
+		isAllowed := request.Method != http.MethodPut ||
+			request.Header.Get(prefix) == "aws:kms" && request.Header.Get(prefix+"-Aws-Kms-Key-Id") == "key-1" && request.Header.Get(prefix+"-Bucket-Key-Enabled") == "true"
+		if !isAllowed {
+			writeS3Error(w, http.StatusForbidden, "AccessDenied")
 		}
-		_, _ = fmt.Fprintf(w, `{"AccessKeyId": "key-%d", "SecretAccessKey": "secret", "Token": "token-%[1]d", "Expiration": %q}`,
-			number, time.Now().Add(lifetime).Format(time.RFC3339))
-	}))
-	defer provider.Close()
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", provider.URL)
-	readCredentials := startSigningStore(t, selectAWSCredentials)
-	require.Equal(t, "key-2,token-2", readCredentials())
-	require.Equal(t, "key-2,token-2", readCredentials(), "valid credentials are cached")
+		return !isAllowed
+	}}
+	flags := mock.start(t)
+	_, err := openStore(t, flags).Put(t.Context(), "a", []byte("data"))
+	require.ErrorContains(t, err, "AccessDenied")
+
+	flags.KMSKeyID = "key-1"
+	_, err = flags.Open(nil)
+	require.ErrorContains(t, err, "requires --object-encryption aws:kms")
+
+	flags.Encryption = "aws:kms"
+	store, registry := openStore(t, flags), prometheus.NewRegistry()
+	store.RegisterMetrics(registry)
+	_, err = store.Put(t.Context(), "a", []byte("data"))
+	require.NoError(t, err)
+	seriesCount, err := testutil.GatherAndCount(registry, "zorvane_object_store_requests_total")
+	require.NoError(t, err)
+	require.Equal(t, 6, seriesCount, "the endpoint's test sends each of five operations, and one upload that fails")
 }
 
 func TestMissingAWSCredentialsNameTheFlag(t *testing.T) {

@@ -9,10 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -51,6 +47,8 @@ type ClientFlags struct {
 	SecretKey          string `name:"object-secret-key" help:"Secret key of an external S3 service."`
 	SessionToken       string `name:"object-session-token" help:"Session token, if those keys are temporary."`
 	UsesAWSCredentials bool   `name:"object-aws-credentials" help:"Get and renew the credentials of an external S3 service through the AWS SDK's providers: AWS_* variables, profiles, web identity, and container or instance roles."`
+	Encryption         string `name:"object-encryption" enum:",AES256,aws:kms" default:"" help:"Server-side encryption that each upload to an external S3 service asks for: AES256 or aws:kms (default: the bucket's)."`
+	KMSKeyID           string `name:"object-kms-key-id" help:"ID or ARN of the key for aws:kms (default: the service's key)."`
 	// IsReadOnly declares, for the test at a node's start, that this role writes no object.
 	IsReadOnly bool `kong:"-"`
 	// IsReadOnce is a hint to object-store nodes that this role reads no byte twice.
@@ -63,14 +61,15 @@ type ClientFlags struct {
 // IsExternal reports whether the endpoints belong to an external service, and not to the object-store role.
 func (f ClientFlags) IsExternal() bool { return f.AccessKey != "" || f.UsesAWSCredentials }
 
-// credentialsRenewalWindow is how long before their expiry temporary credentials are renewed.
-const credentialsRenewalWindow = time.Minute
-
 // buildConfig returns the settings that all endpoints share, and names the source of their credentials. Without a flag for
 // credentials the endpoints are object-store nodes: the keys and the TLS certificates come from credentials.
 func (f Flags) buildConfig(credentials *rpc.Credentials) (config S3Config, source string, err error) {
-	config = S3Config{Bucket: f.Bucket, Region: f.Region, Proxy: http.ProxyFromEnvironment}
+	config = S3Config{Bucket: f.Bucket, Region: f.Region, Proxy: http.ProxyFromEnvironment, Encryption: f.Encryption, KMSKeyID: f.KMSKeyID}
 	switch {
+	case f.KMSKeyID != "" && f.Encryption != "aws:kms":
+		return config, "", errors.New("--object-kms-key-id requires --object-encryption aws:kms")
+	case f.Encryption != "" && !f.IsExternal():
+		return config, "", errors.New("--object-encryption requires the credentials of an external S3 service: the object-store role does not encrypt")
 	case (f.AccessKey == "") != (f.SecretKey == ""):
 		return config, "", errors.New("--object-access-key and --object-secret-key must be set together")
 	case f.AccessKey == "" && f.SessionToken != "":
@@ -81,15 +80,9 @@ func (f Flags) buildConfig(credentials *rpc.Credentials) (config S3Config, sourc
 		config.Keys = AccessKeys{AccessKey: f.AccessKey, SecretKey: f.SecretKey, SessionToken: f.SessionToken}
 		return config, "--object-access-key and --object-secret-key", nil
 	case f.UsesAWSCredentials:
-		loaded, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(f.Region),
-			awsconfig.WithCredentialsCacheOptions(func(options *aws.CredentialsCacheOptions) { options.ExpiryWindow = credentialsRenewalWindow }))
-		if err == nil {
-			_, err = loaded.Credentials.Retrieve(context.Background())
-		}
-		if err != nil {
+		if config.Provider, err = loadAWSCredentials(f.Region); err != nil {
 			return config, "", fmt.Errorf("load --object-aws-credentials: %w", err)
 		}
-		config.Provider = loaded.Credentials
 		return config, "--object-aws-credentials", nil
 	}
 	config.Keys, config.TLS, config.IsReadOnce, config.Proxy = DeriveAccessKeys(credentials), credentials.ClientTLSConfig(), f.IsReadOnce, nil
@@ -108,6 +101,8 @@ func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	traffic := newTraffic()
+	config.requestCounts = traffic.requestCounts
 	var endpoints []Endpoint
 	backends := make([]*checkedBackend, len(f.Endpoints))
 	locationsByAddress := map[string]string{}
@@ -136,5 +131,5 @@ func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 		backend.confirmProbe, backend.siblings, backends[index] = f.ConfirmProbe, backends, backend
 		endpoints = append(endpoints, Endpoint{Location: location, Backend: backend})
 	}
-	return NewStore(endpoints, f.Copies), nil
+	return newStore(endpoints, f.Copies, traffic), nil
 }

@@ -25,6 +25,8 @@ var processStart = time.Now()
 // excludes an endpoint from a required copy.
 type endpoint struct {
 	Endpoint
+	traffic      *traffic
+	link         linkState
 	failureCount atomic.Int32
 	nextProbe    atomic.Int64 // nanoseconds since processStart
 	// breaker is nil in a node.

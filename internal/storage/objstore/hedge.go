@@ -27,6 +27,8 @@ type hedgedOperation struct {
 	requiredCount int
 	size          int64
 	latency       *latencyEstimator
+	// flow, if set, is the one whose share a read waits for after a throttle.
+	flow Flow
 	// attempt makes one request, and counts its bytes in progress. isExclusive is true if no other attempt that was given true is
 	// running. The function that it returns, if any, is called for each counted success after all
 	// attempts have ended.
@@ -102,13 +104,16 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 			if state == nil {
 				break
 			}
+			if len(running) >= h.requiredCount-len(successes) {
+				state.traffic.hedgeCount.Inc()
+			}
 			state.startedCount++
 			state.runningCount++
 			attempt, backoff := &attemptState{state: state, isExclusive: !hasExclusive}, computeBackoff(state.failureCount, state.lastError)
 			running, state.backoffEnd = append(running, attempt), time.Now().Add(backoff)
 			attemptCtx, cancelAttempt := context.WithCancel(ctx)
 			attempt.cancel = cancelAttempt
-			go h.runAttempt(attemptCtx, attempt, backoff, results)
+			go h.runAttempt(attemptCtx, attempt, backoff, errors.Is(state.lastError, errThrottled), results)
 			hasExclusive = true
 		}
 		if len(running) == 0 {
@@ -168,9 +173,12 @@ func cancelRedundantAttempts(running []*attemptState, requiredCount int) {
 	}
 }
 
-func (h *hedgedOperation) runAttempt(ctx context.Context, result *attemptState, backoff time.Duration, results chan<- *attemptState) {
+func (h *hedgedOperation) runAttempt(ctx context.Context, result *attemptState, backoff time.Duration, wasThrottled bool, results chan<- *attemptState) {
 	if backoff > 0 {
 		retry.Sleep(ctx, backoff)
+	}
+	if wasThrottled && h.flow.Weight > 0 {
+		_ = result.state.traffic.reads.wait(ctx, h.flow) // Its only error is that of ctx.
 	}
 	if result.start, result.err = time.Now(), ctx.Err(); result.err == nil {
 		result.err = result.state.runAttempt(ctx, &result.progress, h.size, func(ctx context.Context) (err error) {

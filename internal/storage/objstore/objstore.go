@@ -82,6 +82,9 @@ type Store struct {
 	lookUpZones   func(context.Context) (map[string]string, error)
 	recordedZones *atomic.Value
 	clusterZones  *atomic.Pointer[ClusterZones]
+	traffic       *traffic
+	// flow is set only by WaitForReadShare.
+	flow Flow
 	// jobRunner is nil if jobs run in this process.
 	jobRunner JobRunner
 }
@@ -89,7 +92,12 @@ type Store struct {
 // NewStore returns a store that keeps min(copyCount, len(endpoints)) copies of each object.
 // REQUIRES: at least one endpoint, distinct locations, copyCount >= 1.
 func NewStore(endpoints []Endpoint, copyCount int) *Store {
+	return newStore(endpoints, copyCount, newTraffic())
+}
+
+func newStore(endpoints []Endpoint, copyCount int, traffic *traffic) *Store {
 	store := &Store{
+		traffic:    traffic,
 		copyCount:  min(copyCount, len(endpoints)),
 		getLatency: newLatencyEstimator(60*time.Millisecond, 10*time.Millisecond),
 		putLatency: newLatencyEstimator(250*time.Millisecond, 150*time.Millisecond),
@@ -98,7 +106,7 @@ func NewStore(endpoints []Endpoint, copyCount int) *Store {
 		clusterZones:  new(atomic.Pointer[ClusterZones]),
 	}
 	for _, e := range endpoints {
-		store.endpoints = append(store.endpoints, &endpoint{Endpoint: e})
+		store.endpoints = append(store.endpoints, &endpoint{Endpoint: e, traffic: traffic})
 	}
 	return store
 }

@@ -115,6 +115,7 @@ func (s *Store) ReadInto(ctx context.Context, object Object, offset int64, buffe
 		requiredCount: 1,
 		size:          int64(len(buffer)),
 		latency:       s.getLatency,
+		flow:          s.flow,
 		attempt: func(ctx context.Context, e *endpoint, progress *transfer, isExclusive bool) (func(), error) {
 			if isExclusive {
 				return nil, e.readInto(ctx, object.Name, offset, buffer, progress)
@@ -148,7 +149,7 @@ func (s *Store) ReadCopyInto(ctx context.Context, location, name string, offset 
 func (e *endpoint) readInto(ctx context.Context, name string, offset int64, buffer []byte, progress *transfer) error {
 	progress.readObject = name
 	body, err := e.Backend.Get(ctx, name, offset, int64(len(buffer)))
-	if err != nil {
+	if e.traffic.reads.observe(err); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(downloadBody{body, progress}, buffer)
@@ -175,6 +176,9 @@ func (s *Store) Stat(ctx context.Context, location, name string) (size int64, er
 // Delete removes the object from the given locations, or from every endpoint if there are none. A
 // missing object is not an error. One endpoint's failure does not stop the deletion on the others.
 func (s *Store) Delete(ctx context.Context, name string, locations ...string) error {
+	if err := s.traffic.deletions.wait(ctx, MaintenanceFlow); err != nil { // Uploads count toward the same limit of the store.
+		return err
+	}
 	if len(locations) == 0 {
 		locations = s.Locations()
 	}
@@ -184,7 +188,11 @@ func (s *Store) Delete(ctx context.Context, name string, locations ...string) er
 		group.Go(func() {
 			e, err := s.findEndpoint(location)
 			if err == nil {
-				err = e.retry(ctx, 0, func(ctx context.Context, _ *transfer) error { return e.Backend.Delete(ctx, name) })
+				err = e.retry(ctx, 0, func(ctx context.Context, _ *transfer) error {
+					err := e.Backend.Delete(ctx, name)
+					e.traffic.deletions.observe(err)
+					return err
+				})
 			}
 			errs[i] = err
 		})

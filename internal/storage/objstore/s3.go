@@ -21,9 +21,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // S3Config describes one S3 endpoint. Only Provider and Proxy can read the environment or an instance metadata service.
@@ -40,6 +42,10 @@ type S3Config struct {
 	TLS *tls.Config
 	// IsReadOnce marks each GET with [ReadOnceCacheControl].
 	IsReadOnce bool
+	// Encryption and KMSKeyID, if set, are the server-side encryption headers of each upload.
+	Encryption, KMSKeyID string
+	// requestCounts may be nil.
+	requestCounts *prometheus.CounterVec
 }
 
 // ReadOnceCacheControl is the response-cache-control parameter of a GET for which the object-store role bypasses its page cache.
@@ -47,9 +53,12 @@ const ReadOnceCacheControl = "no-store"
 
 type s3Backend struct {
 	*headerRecorder
-	client       *s3.Client
-	bucket       *string
-	cacheControl *string
+	client        *s3.Client
+	bucket        *string
+	cacheControl  *string
+	encryption    types.ServerSideEncryption
+	kmsKeyID      *string
+	usesBucketKey *bool
 }
 
 // NewS3Backend returns a backend that uses path-style requests with an unsigned payload.
@@ -80,6 +89,9 @@ func newS3Backend(config S3Config) *s3Backend {
 		DisableCompression:  true,
 	}
 	recorder := &headerRecorder{transport: transport}
+	if config.requestCounts != nil {
+		recorder.transport = countingTransport{transport, config.requestCounts}
+	}
 	client := s3.New(s3.Options{
 		BaseEndpoint: aws.String(config.URL),
 		Region:       config.Region,
@@ -98,6 +110,12 @@ func newS3Backend(config S3Config) *s3Backend {
 	backend := &s3Backend{headerRecorder: recorder, client: client, bucket: aws.String(config.Bucket)}
 	if config.IsReadOnce {
 		backend.cacheControl = aws.String(ReadOnceCacheControl)
+	}
+	if backend.encryption = types.ServerSideEncryption(config.Encryption); backend.encryption == types.ServerSideEncryptionAwsKms {
+		backend.usesBucketKey = aws.Bool(true) // Without it, every read is a billed call to KMS.
+	}
+	if config.KMSKeyID != "" {
+		backend.kmsKeyID = &config.KMSKeyID
 	}
 	return backend
 }
@@ -134,6 +152,10 @@ func (b *s3Backend) putWithDigest(ctx context.Context, name string, body io.Read
 		ChecksumCRC32C: expected.crc32c,
 		ContentMD5:     expected.md5,
 		Metadata:       getUploadMetadata(ctx),
+
+		ServerSideEncryption: b.encryption,
+		SSEKMSKeyId:          b.kmsKeyID,
+		BucketKeyEnabled:     b.usesBucketKey,
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	if err == nil && output.ETag == nil {
 		return fmt.Errorf("%w: the reply to PutObject has no ETag", errNotS3)

@@ -54,6 +54,9 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 
 func (s *Store) runVerifyJob(ctx context.Context, job *Job) (isIntact bool, err error) {
 	reader := copyReader(func(offset int64, buffer []byte) error {
+		if _, err := s.WaitForReadShare(ctx, MaintenanceFlow); err != nil {
+			return err
+		}
 		return s.ReadCopyInto(ctx, job.Location, job.Name, offset, buffer)
 	})
 	return checkRanges(io.NewSectionReader(reader, 0, job.Size), job.Checksums)

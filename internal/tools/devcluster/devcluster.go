@@ -30,7 +30,7 @@ type Config struct {
 	ObjectStores   int    `default:"1" help:"Number of object store nodes. With several, each object has two copies."`
 	Queues         int    `default:"3" help:"Number of queue nodes, at least 3."`
 	Zones          int    `default:"1" help:"Number of zones, named a, b, c and so on, over which the nodes of each role are spread."`
-	ObjectFaults   string `default:"s3" enum:"none,s3,hostile" help:"Latency and errors that the object store injects: none, s3 or hostile."`
+	ObjectFaults   string `default:"s3" enum:"none,s3,throttled,hostile" help:"Latency and errors that the object store injects: none, s3, throttled or hostile."`
 
 	CPUs map[string]string `name:"cpus" placeholder:"ROLE=FIRST-LAST" help:"CPUs that the nodes of a role divide among them, on Linux (default: all roles share all CPUs)."`
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/time/rate"
 )
 
 // Latency is a log-normal distribution. The zero value adds no delay.
@@ -37,18 +39,28 @@ type Profile struct {
 	TruncatedReadRate float64
 	// LostReplyRate is the rate of PUTs and DELETEs that take effect and then report failure.
 	LostReplyRate float64
+	// ReadsPerSecond (GET, HEAD and LIST) and WritesPerSecond (PUT and DELETE) limit the requests for each top-level prefix, such
+	// as packs/. Further ones get a 503. Zero is unlimited.
+	ReadsPerSecond, WritesPerSecond float64
 }
 
-// Profiles are the values of the --faults flag.
-var Profiles = map[string]Profile{
-	"none": {},
-	"s3": {
+func newS3Profile(readsPerSecond, writesPerSecond float64) Profile {
+	return Profile{
 		ReadLatency:    Latency{25 * time.Millisecond, 100 * time.Millisecond},
 		WriteLatency:   Latency{60 * time.Millisecond, 200 * time.Millisecond},
 		BytesPerSecond: 85e6,
 		StallRate:      0.001, MinStall: time.Second, MaxStall: 5 * time.Second,
 		ErrorRate: 0.001, TruncatedReadRate: 0.0005, LostReplyRate: 0.0005,
-	},
+		ReadsPerSecond: readsPerSecond, WritesPerSecond: writesPerSecond,
+	}
+}
+
+// Profiles are the values of the --faults flag.
+var Profiles = map[string]Profile{
+	"none": {},
+	"s3":   newS3Profile(5500, 3500),
+	// One machine can exceed these rates.
+	"throttled": newS3Profile(550, 350),
 	"hostile": {
 		ReadLatency:    Latency{40 * time.Millisecond, 500 * time.Millisecond},
 		WriteLatency:   Latency{100 * time.Millisecond, time.Second},
@@ -73,9 +85,36 @@ type faultInjector struct {
 	// shutdown is closed to end all delays.
 	shutdown <-chan struct{}
 
-	mutex    sync.Mutex // guards random and burstEnd
+	mutex    sync.Mutex // guards the fields below
 	random   *rand.Rand
 	burstEnd time.Time
+	limiters map[requestClass]*rate.Limiter
+}
+
+// requestClass is the requests that share a limit.
+type requestClass struct {
+	prefix  string
+	isWrite bool
+}
+
+// rateBurstDuration is the time for which a prefix that was idle saves up its request rate.
+const rateBurstDuration = 250 * time.Millisecond
+
+func (f *faultInjector) exceedsRateLocked(name *string, isWrite bool) bool {
+	limit := f.profile.ReadsPerSecond
+	if isWrite {
+		limit = f.profile.WritesPerSecond
+	}
+	if limit == 0 {
+		return false
+	}
+	prefix, _, _ := strings.Cut(aws.ToString(name), "/")
+	class := requestClass{prefix, isWrite}
+	if f.limiters[class] == nil {
+		class.prefix = strings.Clone(prefix) // The server reuses the request's buffer.
+		f.limiters[class] = rate.NewLimiter(rate.Limit(limit), int(limit*rateBurstDuration.Seconds()))
+	}
+	return !f.limiters[class].Allow()
 }
 
 // minBurstGap keeps bursts from merging into a permanent outage at a high request rate.
@@ -84,7 +123,7 @@ const minBurstGap = 5 * time.Second
 // normalP99 is the 99th percentile of the standard normal distribution.
 const normalP99 = 2.326
 
-func (f *faultInjector) drawFault(latency Latency) fault {
+func (f *faultInjector) drawFault(latency Latency, name *string, isWrite bool) fault {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	profile, random, now := &f.profile, f.random, time.Now()
@@ -96,7 +135,7 @@ func (f *faultInjector) drawFault(latency Latency) fault {
 		errorRate = 0.5
 	}
 	drawn := fault{
-		isRefused:         random.Float64() < errorRate,
+		isRefused:         random.Float64() < errorRate || f.exceedsRateLocked(name, isWrite),
 		isTruncated:       random.Float64() < profile.TruncatedReadRate,
 		isReplyLost:       random.Float64() < profile.LostReplyRate,
 		truncatedFraction: random.Float64(),
@@ -130,8 +169,8 @@ var errSlowDown = s3err.APIError{Code: "SlowDown", Description: "Injected fault:
 var errReplyLost = s3err.APIError{Code: "InternalError", Description: "Injected fault: the outcome is unknown.", HTTPStatusCode: 500}
 
 // delayRequest delays a request that has no body, and returns an error if it is to be refused.
-func (f *faultInjector) delayRequest() (fault, error) {
-	drawn := f.drawFault(f.profile.ReadLatency)
+func (f *faultInjector) delayRequest(name *string, isWrite bool) (fault, error) {
+	drawn := f.drawFault(f.profile.ReadLatency, name, isWrite)
 	f.waitUntil(time.Now(), drawn.delay, 0)
 	if drawn.isRefused {
 		return drawn, errSlowDown
@@ -140,7 +179,7 @@ func (f *faultInjector) delayRequest() (fault, error) {
 }
 
 func (f *faultInjector) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
-	start, drawn := time.Now(), f.drawFault(f.profile.WriteLatency)
+	start, drawn := time.Now(), f.drawFault(f.profile.WriteLatency, input.Key, true)
 	if drawn.isRefused {
 		return s3response.PutObjectOutput{}, errSlowDown
 	}
@@ -155,7 +194,7 @@ func (f *faultInjector) PutObject(ctx context.Context, input s3response.PutObjec
 }
 
 func (f *faultInjector) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	drawn, err := f.delayRequest()
+	drawn, err := f.delayRequest(input.Key, false)
 	if err != nil {
 		return nil, err
 	}
@@ -172,21 +211,21 @@ func (f *faultInjector) GetObject(ctx context.Context, input *s3.GetObjectInput)
 }
 
 func (f *faultInjector) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	if _, err := f.delayRequest(); err != nil {
+	if _, err := f.delayRequest(input.Key, false); err != nil {
 		return nil, err
 	}
 	return f.Backend.HeadObject(ctx, input)
 }
 
 func (f *faultInjector) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	if _, err := f.delayRequest(); err != nil {
+	if _, err := f.delayRequest(input.Prefix, false); err != nil {
 		return s3response.ListObjectsV2Result{}, err
 	}
 	return f.Backend.ListObjectsV2(ctx, input)
 }
 
 func (f *faultInjector) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	drawn, err := f.delayRequest()
+	drawn, err := f.delayRequest(input.Key, true)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"golang.org/x/time/rate"
 
 	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -115,7 +116,9 @@ func Run(ctx context.Context, config Config) error {
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
 	}
-	injector := &faultInjector{Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
+	injector := &faultInjector{
+		Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0)), limiters: map[requestClass]*rate.Limiter{},
+	}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
 		config.Region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil, options...)

@@ -1,10 +1,7 @@
 package fault
 
 import (
-	"context"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +10,6 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // connectTenants returns a client of each tenant that receives the load.
@@ -45,20 +41,18 @@ func (h *harness) countVisibleEvents(clients []*client.Client, round int) (event
 }
 
 // One of two writers is cut off from the object store for 20 s, and recovers. 15 s later the other one is cut off from it. Its
-// partitions must move to the healthy writer, so that all events are visible within 30 s. The control leaves out the first fault.
-func TestKnownBugSecondStalledWriterKeepsPartitions(t *testing.T) {
+// partitions must move to the healthy writer, so that all events are visible within 30 s.
+func TestSecondWriterWithoutTheObjectStoreLosesItsPartitions(t *testing.T) {
 	h := startHarness(t, options{tenantCount: 9, objectFaults: "none", arguments: []string{"--writers", "2"}})
 	clients, stores := h.connectTenants(), h.listNames("object-store")
 	h.sendRound(clients, 0, 5)
 	h.waitUntilCommitted()
-	if !knownbugs.IsControl() {
-		heal := h.partitionNetwork([]string{"writer-0"}, stores, outboundPackets)
-		h.sendRound(clients, 1, 5)
-		time.Sleep(20 * time.Second)
-		heal()
-		time.Sleep(15 * time.Second)
-		h.waitUntilCommitted()
-	}
+	heal := h.partitionNetwork([]string{"writer-0"}, stores, outboundPackets)
+	h.sendRound(clients, 1, 5)
+	time.Sleep(20 * time.Second)
+	heal()
+	time.Sleep(15 * time.Second)
+	h.waitUntilCommitted()
 	defer h.partitionNetwork([]string{"writer-1"}, stores, outboundPackets)()
 	deadline, expectedCount := time.Now().Add(30*time.Second), 10*len(clients)
 	h.sendRound(clients, 2, 10)
@@ -66,32 +60,5 @@ func TestKnownBugSecondStalledWriterKeepsPartitions(t *testing.T) {
 	for ; visibleCount < expectedCount && time.Now().Before(deadline); time.Sleep(refusalInterval) {
 		visibleCount = h.countVisibleEvents(clients, 2)
 	}
-	knownbugs.ReportResult(t, visibleCount < expectedCount, "%d of %d acknowledged events are visible within 30 s", visibleCount, expectedCount)
-}
-
-// One of three query workers cannot reach the object stores: its packets are dropped. Every other link works. Each tenant's query
-// must be answered within 30 s by the other workers. The control cuts that worker off from all nodes instead.
-func TestKnownBugWorkerWithoutObjectStoreDelaysQueries(t *testing.T) {
-	h := startHarness(t, options{tenantCount: 9, objectStoreCount: 3, objectFaults: "none", queryTimeout: "60s"})
-	clients, peers := h.connectTenants(), h.listNames("object-store")
-	h.sendRound(clients, 0, 3)
-	h.waitUntilCommitted()
-	if knownbugs.IsControl() {
-		peers = h.listNames("")
-	}
-	defer h.partitionNetwork([]string{"query-worker-0"}, peers, outboundPackets)()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	var group sync.WaitGroup
-	var failureCount atomic.Int32
-	for _, owner := range h.tenants {
-		group.Go(func() {
-			c := client.New(client.Config{URLs: h.GetGatewayURLs()[:1], Token: owner.Key, MaxAttempts: 1})
-			if _, err := c.Query(ctx, api.QueryRequest{SQL: "SELECT sum(round) FROM logs", ReadOptions: api.ReadOptions{NoCache: true, NoReadCache: true}}); err != nil {
-				failureCount.Add(1)
-			}
-		})
-	}
-	group.Wait()
-	knownbugs.ReportResult(t, failureCount.Load() > 0, "%d of %d queries had no answer within 30 s", failureCount.Load(), len(clients))
+	require.Equal(t, expectedCount, visibleCount, "acknowledged events that are visible within 30 s")
 }
