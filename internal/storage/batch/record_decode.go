@@ -2,11 +2,12 @@ package batch
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/platform/simd"
 )
 
 // reader decodes untrusted bytes. After the first failure, every read returns
@@ -143,26 +144,20 @@ func (r *Record) decodeBody(version byte, packedSection []byte) error {
 	return nil
 }
 
-func fillSequence(values []uint32) {
-	for i := range values {
-		values[i] = uint32(i)
-	}
-}
-
 func (r *reader) readRows(column *Column, valueCount, rowCount int) {
 	rows := slices.Grow(column.Rows, valueCount)
 	switch {
 	case valueCount == rowCount:
 		rows = rows[:valueCount]
-		fillSequence(rows)
+		simd.FillSequence(rows, 0)
 	case hasRowBitmap(valueCount, rowCount):
 		bitmap := r.readBytes((rowCount + 7) / 8)
-		for offset := 0; offset < len(bitmap); offset += 8 {
-			var wordBytes [8]byte
-			copy(wordBytes[:], bitmap[offset:])
-			for word := binary.LittleEndian.Uint64(wordBytes[:]); word != 0; word &= word - 1 {
-				rows = append(rows, uint32(8*offset+bits.TrailingZeros64(word)))
-			}
+		// The bitmap may have more bits than valueCount, so room is made for one part at a time.
+		const partBytes = 64
+		for offset := 0; offset < len(bitmap) && len(rows) <= valueCount; offset += partBytes {
+			part := bitmap[offset:min(offset+partBytes, len(bitmap))]
+			rows = slices.Grow(rows, 8*len(part))
+			rows = rows[:len(rows)+simd.ListSetBits(rows[len(rows):], part, uint32(8*offset))]
 		}
 		if len(rows) != valueCount || len(rows) > 0 && int(rows[len(rows)-1]) >= rowCount {
 			r.fail()
@@ -210,7 +205,9 @@ func (r *Record) readPackedValues(column *Column, input, packed *reader) {
 		}
 	case column.Kind.HasDictionary():
 		start, dataBytes := len(r.hexText), input.readOffsets(column)
-		r.hexText = hex.AppendEncode(r.hexText, packed.readBytes(dataBytes/2))
+		source := packed.readBytes(dataBytes / 2)
+		r.hexText, _ = extend(r.hexText, 2*len(source))
+		simd.EncodeHex(r.hexText[start:], source)
 		if column.Dictionary.Data = slices.Clip(r.hexText[start:]); len(column.Dictionary.Data) != dataBytes {
 			input.fail()
 		}
@@ -248,19 +245,21 @@ func (r *reader) readCodes(column *Column) {
 	codes := resize(column.Codes, valueCount)
 	column.Codes = codes
 	if entryCount == valueCount {
-		fillSequence(codes)
+		simd.FillSequence(codes, 0)
 		return
 	}
-	clear(codes)
-	maxCode := uint32(0)
-	for planeIndex := range width {
+	if width == 0 {
+		clear(codes)
+		return
+	}
+	simd.WidenBytes(codes, planes[:valueCount])
+	for planeIndex := 1; planeIndex < width; planeIndex++ {
 		plane, shift := planes[planeIndex*valueCount:][:len(codes)], uint(8*planeIndex)&31
 		for i, value := range plane {
-			code := codes[i] | uint32(value)<<shift
-			codes[i], maxCode = code, max(maxCode, code)
+			codes[i] |= uint32(value) << shift
 		}
 	}
-	if maxCode >= uint32(entryCount) {
+	if simd.FindMaximum(codes) >= uint32(entryCount) {
 		r.fail()
 	}
 }

@@ -3,9 +3,10 @@ package batch
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/platform/simd"
 )
 
 const (
@@ -41,13 +42,11 @@ func appendDifferences(dst []byte, values []int64, convert func(int64) int64) []
 
 // appendPackedHex appends one byte for each two digits of text, unless it is not lowercase hexadecimal.
 func appendPackedHex(dst, text []byte) (extended []byte, isPacked bool) {
-	// The prefix rejects other text before AppendDecode makes room for all of it.
+	// The prefix rejects other text before room is made for all of it.
 	if len(text) < minPackedHexBytes || len(bytes.TrimLeft(text[:minPackedHexBytes], "0123456789abcdef")) > 0 {
 		return dst, false
 	}
-	// Six vectorized searches are faster than bytes.ContainsAny, which tests one byte at a time.
-	isInText := func(digit byte) bool { return bytes.IndexByte(text, digit) >= 0 }
-	if extended, err := hex.AppendDecode(dst, text); err == nil && !slices.ContainsFunc([]byte("ABCDEF"), isInText) {
+	if extended, packed := extend(dst, len(text)/2); simd.DecodeLowercaseHex(packed, text) {
 		return extended, true
 	}
 	return dst, false

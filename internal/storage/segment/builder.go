@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zorvane/zorvane/internal/platform/simd"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
@@ -116,10 +117,8 @@ func (t *interner) internPrefix(codes []uint32, dictionary, source *batch.Dictio
 	firstCode, shift := uint32(dictionary.Len()), uint32(len(dictionary.Data))-start
 	dictionary.Data = append(dictionary.Data, source.Data[start:end]...)
 	dictionary.Offsets = parquet.Resize(dictionary.Offsets, len(dictionary.Offsets)+len(ends))
-	newEnds := dictionary.Offsets[firstCode+1:]
-	for index, offset := range ends {
-		codes[index], newEnds[index] = firstCode+uint32(index), offset+shift
-	}
+	simd.FillSequence(codes, firstCode)
+	simd.AddOffset(dictionary.Offsets[firstCode+1:], ends, shift)
 }
 
 func (t *interner) growSlots() {
@@ -242,10 +241,7 @@ func (b *rowGroupBuilder) findColumn(identity Column, predicted int) int {
 func (b *rowGroupBuilder) appendValues(columnIndex int, source *batch.Column, first, last int, rowShift uint32) {
 	column, count := &b.rows.Columns[columnIndex], last-first
 	column.Rows = parquet.Resize(column.Rows, len(column.Rows)+count)
-	rows := column.Rows[len(column.Rows)-count:][:count]
-	for index, row := range source.Rows[first:last] {
-		rows[index] = row + rowShift
-	}
+	simd.AddOffset(column.Rows[len(column.Rows)-count:], source.Rows[first:last], rowShift)
 	b.size += valueOverhead * count
 	switch {
 	case source.Kind == batch.KindFloat:
@@ -266,36 +262,22 @@ func (b *rowGroupBuilder) translateCodes(codes []uint32, columnIndex int, source
 	reserveText(b.rows.Columns, columnIndex, len(source.Data))
 	dictionary.Offsets = parquet.Reserve(dictionary.Offsets, len(source.Offsets))
 	if source.Len() == 1 {
-		parquet.Fill(codes, table.internValue(dictionary, source.Value(0)))
+		simd.Fill(codes, table.internValue(dictionary, source.Value(0)))
 		return
 	}
 	b.codeMap = parquet.Resize(b.codeMap, source.Len())
 	codeMap := b.codeMap
 	// In a fresh dictionary the entries are in order of first use. They are then interned in a loop of their own, since a test
 	// for a first use in each row is unpredictable.
-	if usedCount, isOrdered := countOrderedCodes(sourceCodes); isOrdered {
+	if usedCount, isOrdered := simd.CountOrderedCodes(sourceCodes); isOrdered {
 		table.internPrefix(codeMap[:usedCount], dictionary, source)
 	} else {
-		parquet.Fill(codeMap, unmappedCode)
+		simd.Fill(codeMap, unmappedCode)
 		for _, code := range sourceCodes {
 			if codeMap[code] == unmappedCode {
 				codeMap[code] = table.internValue(dictionary, source.Value(code))
 			}
 		}
 	}
-	codes = codes[:len(sourceCodes)]
-	for index, code := range sourceCodes {
-		codes[index] = codeMap[code]
-	}
-}
-
-// countOrderedCodes reports whether the first uses in codes count upward from 0, and how many there are.
-func countOrderedCodes(codes []uint32) (usedCount int, isOrdered bool) {
-	var next, excess int64
-	for _, code := range codes {
-		difference := int64(code) - next
-		excess |= -difference
-		next += 1 + difference>>63
-	}
-	return int(next), excess >= 0
+	simd.Translate(codes, sourceCodes, codeMap)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/zorvane/zorvane/internal/platform/simd"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/chunk"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
@@ -172,7 +173,7 @@ func (o *overflowDecoder) selectSlots(selection []uint32) {
 		start := len(o.slots)
 		o.slots = parquet.AppendSequence(o.slots, o.rowStarts[row], int(o.rowStarts[row+1]-o.rowStarts[row]))
 		o.rows = parquet.Resize(o.rows, len(o.slots))
-		parquet.Fill(o.rows[start:], outputRow)
+		simd.Fill(o.rows[start:], outputRow)
 	}
 }
 

@@ -61,7 +61,8 @@ type sampledColumn struct {
 type keyLearner struct {
 	columns []sampledColumn
 	rows    []uint32
-	numbers map[uint32]uint16
+	// numbers holds sampledColumn.values by code.
+	numbers []uint16
 	counts  []int
 	pairs   [][2]uint16
 }
@@ -224,9 +225,6 @@ func appendSampleRows(rows []uint32, count, rowCount int) []uint32 {
 
 // sampleColumns sets l.columns to the string columns that vary, have up to maxDistinctCount values, and are in a quarter of the rows.
 func (l *keyLearner) sampleColumns(rows *batch.Batch, maxDistinctCount int) {
-	if l.numbers == nil {
-		l.numbers = map[uint32]uint16{}
-	}
 	l.rows, l.columns = appendSampleRows(l.rows[:0], min(maxSampleRowCount, rows.RowCount/16), rows.RowCount), l.columns[:0]
 	// In order, a row would be paired with a near one, and a column by which the rows are sorted would appear to determine the next.
 	rand.New(rand.NewPCG(0, 0)).Shuffle(len(l.rows), func(i, j int) { l.rows[i], l.rows[j] = l.rows[j], l.rows[i] }) //nolint:gosec // Output must be reproducible.
@@ -247,7 +245,7 @@ func (l *keyLearner) sampleColumns(rows *batch.Batch, maxDistinctCount int) {
 // sampleColumn fills column, and reports whether it varies.
 func (l *keyLearner) sampleColumn(column *sampledColumn, source *batch.Column) bool {
 	*column = sampledColumn{name: source.Name, values: column.values[:0]}
-	l.counts = parquet.Resize(l.counts, len(l.rows)+1)
+	l.counts, l.numbers = parquet.Resize(l.counts, len(l.rows)+1), parquet.Resize(l.numbers, source.Dictionary.Len())
 	clear(l.counts)
 	clear(l.numbers)
 	pairCount, changeCount := 0, 0
@@ -259,7 +257,8 @@ func (l *keyLearner) sampleColumn(column *sampledColumn, source *batch.Column) b
 		}
 		if exists {
 			if number = l.numbers[source.Codes[index]]; number == 0 {
-				number = uint16(len(l.numbers) + 1)
+				column.distinctCount++
+				number = uint16(column.distinctCount)
 				l.numbers[source.Codes[index]] = number
 			}
 			adjacent := index + 1 - 2*int(row&1)
@@ -269,7 +268,7 @@ func (l *keyLearner) sampleColumn(column *sampledColumn, source *batch.Column) b
 		l.counts[number]++
 	}
 	valueCount := len(l.rows) - l.counts[0]
-	column.distinctCount, column.collision = len(l.numbers), float64(2*pairCount)/float64(valueCount*(valueCount-1))
+	column.collision = float64(2*pairCount) / float64(valueCount*(valueCount-1))
 	column.changeRate = float64(changeCount) / float64(len(l.rows))
 	return valueCount > 1 && column.collision < minDeterminedAgreement
 }

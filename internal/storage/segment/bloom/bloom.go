@@ -41,11 +41,13 @@ func testBlock(block []byte, hash uint64) bool {
 	return true
 }
 
-func (f Filter) addHash(hash uint64) {
-	block := (*[BlockSize]byte)(f[scaleHash(hash, len(f)/BlockSize)*BlockSize:])
-	for index, salt := range &salts {
-		word := block[4*index : 4*index+4]
-		binary.LittleEndian.PutUint32(word, binary.LittleEndian.Uint32(word)|1<<(uint32(hash)*salt>>27))
+func (f Filter) addHashesPortably(hashes []uint64) {
+	for _, hash := range hashes {
+		block := (*[BlockSize]byte)(f[scaleHash(hash, len(f)/BlockSize)*BlockSize:])
+		for index, salt := range &salts {
+			word := block[4*index : 4*index+4]
+			binary.LittleEndian.PutUint32(word, binary.LittleEndian.Uint32(word)|1<<(uint32(hash)*salt>>27))
+		}
 	}
 }
 
@@ -90,9 +92,7 @@ func (b *Builder) BuildFilter(maxBlockCount int) Filter {
 		blockCount = (blockCount + MaxStripeCount/2) / MaxStripeCount * MaxStripeCount
 	}
 	filter := make(Filter, min(blockCount, maxBlockCount)*BlockSize)
-	for _, hash := range b.hashes {
-		filter.addHash(hash)
-	}
+	filter.addHashes(b.hashes)
 	b.hashes = b.hashes[:0]
 	return filter
 }

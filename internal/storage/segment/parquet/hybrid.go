@@ -3,6 +3,8 @@ package parquet
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/zorvane/zorvane/internal/platform/simd"
 )
 
 // minRunBits is the bit-packed size from which equal values become an RLE run.
@@ -102,10 +104,10 @@ func DecodeCodes(codes []uint32, source []byte, codeLimit int) error {
 		if next.isPacked {
 			Unpack(output, source[next.start:], width)
 			if 1<<width > codeLimit {
-				largest = findMaximum(output)
+				largest = simd.FindMaximum(output)
 			}
 		} else {
-			Fill(output, next.value)
+			simd.Fill(output, next.value)
 		}
 		if int(largest) >= codeLimit {
 			return ErrMalformed
@@ -140,36 +142,11 @@ func SelectCodes(codes, indexes []uint32, source []byte, count, codeLimit int) e
 	return nil
 }
 
-func findMaximum(values []uint32) uint32 {
-	var first, second uint32
-	for ; len(values) >= 4; values = values[4:] {
-		first, second = max(first, max(values[0], values[1])), max(second, max(values[2], values[3]))
-	}
-	for _, value := range values {
-		first = max(first, value)
-	}
-	return max(first, second)
-}
-
-// Fill sets each element of values to value.
-func Fill(values []uint32, value uint32) {
-	filled := min(len(values), 16)
-	for index := range filled {
-		values[index] = value
-	}
-	for filled < len(values) {
-		filled += copy(values[filled:], values[:filled])
-	}
-}
-
 // AppendSequence appends the count integers that start at first.
 func AppendSequence(destination []uint32, first uint32, count int) []uint32 {
 	start := len(destination)
 	destination = Resize(destination, start+count)
-	output := destination[start:]
-	for index := range output {
-		output[index] = first + uint32(index)
-	}
+	simd.FillSequence(destination[start:], first)
 	return destination
 }
 
@@ -330,28 +307,11 @@ func countOnes(bitmap []byte) (count int) {
 	return count
 }
 
-// setBitPositions lists, for each byte value, the positions of its set bits.
-var setBitPositions = func() (table [256][8]uint32) {
-	for value := range table {
-		for index, rest := 0, uint8(value); rest != 0; index, rest = index+1, rest&(rest-1) {
-			table[value][index] = uint32(bits.TrailingZeros8(rest))
-		}
-	}
-	return table
-}()
-
 // appendSetBits appends first plus the index of each set bit among the first count bits.
 func appendSetBits(ones []uint32, bitmap []byte, first uint32, count int) []uint32 {
 	length, limit := len(ones), first+uint32(count)
 	ones = Resize(ones, length+count+8)
-	// Each byte writes 8 positions and advances by its population count, so no branch depends on the data.
-	for _, value := range bitmap[:(count+7)/8] {
-		positions, output := &setBitPositions[value], (*[8]uint32)(ones[length:length+8])
-		output[0], output[1], output[2], output[3] = first+positions[0], first+positions[1], first+positions[2], first+positions[3]
-		output[4], output[5], output[6], output[7] = first+positions[4], first+positions[5], first+positions[6], first+positions[7]
-		length += bits.OnesCount8(value)
-		first += 8
-	}
+	length += simd.ListSetBits(ones[length:], bitmap[:(count+7)/8], first)
 	for length > 0 && ones[length-1] >= limit {
 		length--
 	}

@@ -129,8 +129,8 @@ func markRange(word uint64, first, last byte) uint64 {
 	return (word + ones*uint64(0x80-first)) &^ (word + ones*uint64(0x7f-last))
 }
 
-// findRunBytes returns a bit for each byte of text that belongs to a run.
-func findRunBytes(text *[blockBytes]byte) (bitmap uint64) {
+// findRunBytesPortably returns a bit for each byte of text that belongs to a run.
+func findRunBytesPortably(text *[blockBytes]byte) (bitmap uint64) {
 	for offset := 0; offset < blockBytes; offset += 8 {
 		word := binary.LittleEndian.Uint64(text[offset : offset+8])
 		ascii := word &^ highBits

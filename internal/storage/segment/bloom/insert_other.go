@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package bloom
+
+func (f Filter) addHashes(hashes []uint64) { f.addHashesPortably(hashes) }

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package token
+
+func findRunBytes(text *[blockBytes]byte) uint64 { return findRunBytesPortably(text) }
