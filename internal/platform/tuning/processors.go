@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// minProcessorCount leaves a processor for the network while another computes or blocks in a system call.
-	minProcessorCount = 2
 	// A probe costs context switches unless other work has woken the process. So probes are slowProbeInterval apart while
 	// it uses less than idleCoreCount.
 	probeInterval, slowProbeInterval = 20 * time.Millisecond, 100 * time.Millisecond
@@ -38,15 +36,15 @@ type processorProbe struct {
 
 // processorPolicy chooses a processor count from a sequence of probes.
 type processorPolicy struct {
-	count, maxCount int
-	saturatedCount  int
+	count, minCount, maxCount int
+	saturatedCount            int
 	// The current window has lasted elapsed, in which the process used cpuTime.
 	window, elapsed, cpuTime time.Duration
 	sinceReduction           time.Duration
 }
 
-func newProcessorPolicy(maxCount int) *processorPolicy {
-	return &processorPolicy{count: maxCount, maxCount: maxCount, window: minWindow}
+func newProcessorPolicy(minCount, maxCount int) *processorPolicy {
+	return &processorPolicy{count: maxCount, minCount: minCount, maxCount: maxCount, window: minWindow}
 }
 
 // observeProbe returns the processor count after probe.
@@ -69,7 +67,7 @@ func (p *processorPolicy) observeProbe(probe processorProbe) int {
 			p.sinceReduction = 0
 		}
 		requiredCount := int(math.Ceil(float64(p.cpuTime) / float64(p.elapsed) / targetUtilization))
-		p.count = min(max(requiredCount, minProcessorCount), p.maxCount)
+		p.count = min(max(requiredCount, p.minCount), p.maxCount)
 	default:
 		return p.count
 	}
@@ -77,15 +75,16 @@ func (p *processorPolicy) observeProbe(probe processorProbe) int {
 	return p.count
 }
 
-// ScaleProcessors keeps GOMAXPROCS at what the load needs until ctx ends. All processors return about 50 ms after the load
-// has risen beyond that, or 140 ms if there was none. Call it after everything that is sized by GOMAXPROCS has been created.
+// ScaleProcessors keeps GOMAXPROCS at what the load needs, but at least minCount, until ctx ends. All processors return about
+// 50 ms after the load has risen beyond that, or 140 ms if there was none.
+// Call it after everything that is sized by GOMAXPROCS has been created.
 //
 // While a processor is idle, the runtime wakes a thread for every goroutine that becomes runnable. Most of these threads find
 // no work, and the others run it with cold caches (journal/processors.md).
-func ScaleProcessors(ctx context.Context) {
-	policy := newProcessorPolicy(runtime.GOMAXPROCS(0))
+func ScaleProcessors(ctx context.Context, minCount int) {
+	policy := newProcessorPolicy(minCount, runtime.GOMAXPROCS(0))
 	lastTime, lastCPUTime := time.Now(), cputime.ReadProcessTime()
-	if lastCPUTime == 0 || policy.maxCount <= minProcessorCount {
+	if lastCPUTime == 0 || policy.maxCount <= minCount {
 		return
 	}
 	defer runtime.GOMAXPROCS(policy.maxCount)

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const minProcessorCount = 2
+
 // applyLoad gives policy the probes of duration, in which the process would use coreCount cores, and returns the last count.
 func applyLoad(policy *processorPolicy, duration time.Duration, coreCount float64, delay time.Duration) int {
 	for range duration / probeInterval {
@@ -21,7 +23,7 @@ func applyLoad(policy *processorPolicy, duration time.Duration, coreCount float6
 }
 
 func TestProcessorCountFollowsTheLoad(t *testing.T) {
-	policy := newProcessorPolicy(16)
+	policy := newProcessorPolicy(minProcessorCount, 16)
 	require.Equal(t, minProcessorCount, applyLoad(policy, time.Second, 0, 0))
 	require.Equal(t, 3, applyLoad(policy, time.Second, 1.5, 0))
 	require.Equal(t, 9, applyLoad(policy, 3*time.Second, 5, 0))
@@ -35,7 +37,7 @@ func TestSaturationRestoresAllProcessors(t *testing.T) {
 		delay     time.Duration
 	}{"busy processors": {coreCount: 2}, "delayed probes": {coreCount: 0.2, delay: saturatedDelay}} {
 		t.Run(name, func(t *testing.T) {
-			policy := newProcessorPolicy(16)
+			policy := newProcessorPolicy(minProcessorCount, 16)
 			applyLoad(policy, time.Second, 0.2, 0)
 			require.Equal(t, minProcessorCount, applyLoad(policy, probeInterval, load.coreCount, load.delay))
 			require.Equal(t, 16, applyLoad(policy, probeInterval, load.coreCount, load.delay))
@@ -44,11 +46,11 @@ func TestSaturationRestoresAllProcessors(t *testing.T) {
 }
 
 func TestDelayedProbesPreventAReduction(t *testing.T) {
-	require.Equal(t, 16, applyLoad(newProcessorPolicy(16), time.Minute, 0.2, saturatedDelay))
+	require.Equal(t, 16, applyLoad(newProcessorPolicy(minProcessorCount, 16), time.Minute, 0.2, saturatedDelay))
 }
 
 func TestPeriodicBurstsRarelyFindFewProcessors(t *testing.T) {
-	policy, reducedCount := newProcessorPolicy(16), 0
+	policy, reducedCount := newProcessorPolicy(minProcessorCount, 16), 0
 	for range 100 {
 		if applyLoad(policy, time.Second, 0.2, 0) < 16 {
 			reducedCount++
@@ -70,7 +72,7 @@ func TestScaleProcessorsChangesGOMAXPROCS(t *testing.T) {
 	defer group.Wait()
 	defer cancel()
 	defer isStopped.Store(true)
-	group.Go(func() { ScaleProcessors(ctx) })
+	group.Go(func() { ScaleProcessors(ctx, minProcessorCount) })
 	waitForCount := func(expected int) {
 		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == expected }, time.Minute, 5*time.Millisecond)
 	}

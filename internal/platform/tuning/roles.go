@@ -3,15 +3,16 @@ package tuning
 import "time"
 
 // Roles holds the runtime settings of each role. Query workers have little timer slack, because a sleeping scheduler
-// thread delays their tasks of 1 ms by that much. They and the compactors keep their processors, because they work in bursts on all of them.
+// thread delays their tasks of 1 ms by that much. They and the compactors keep their processors, because they work in bursts
+// on all of them. A role whose tasks can take milliseconds keeps a second processor for the network.
 var Roles = map[string]Settings{
-	"gateway":      {TimerSlack: 2 * time.Millisecond, BallastBytes: 128 << 20, ScalesProcessors: true},
-	"queue":        {TimerSlack: 2 * time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
-	"writer":       {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
+	"gateway":      {TimerSlack: 2 * time.Millisecond, BallastBytes: 128 << 20, MinProcessors: 2},
+	"queue":        {TimerSlack: 2 * time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 1},
+	"writer":       {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 2},
 	"compactor":    {GCPercent: 25, TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
-	"deduplicator": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
-	"metastore":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
-	"catalog":      {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
+	"deduplicator": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 1},
+	"metastore":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 1},
+	"catalog":      {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 2},
 	"query-worker": {TimerSlack: 250 * time.Microsecond, BallastBytes: 256 << 20},
-	"object-store": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, ScalesProcessors: true},
+	"object-store": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20, MinProcessors: 2},
 }

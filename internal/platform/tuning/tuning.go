@@ -22,8 +22,8 @@ type Settings struct {
 	BallastBytes int
 	// GCPercent replaces the default of GOGC. A heap of large buffers without pointers costs less to collect than to grow.
 	GCPercent int
-	// ScalesProcessors asks the caller to run [ScaleProcessors].
-	ScalesProcessors bool
+	// MinProcessors asks the caller to run [ScaleProcessors] with this minimum.
+	MinProcessors int
 }
 
 var ballast []byte //nolint:unused // Its only purpose is to stay reachable.
