@@ -108,7 +108,7 @@ the write is inside the snapshot and so is never seen to be applied. It votes an
 | The disk is empty, rolled back or corrupt | The same, and the member copies the data from the leader. Corrupt data is moved to `etcd.discarded`. A member that receives a whole snapshot answers about 7 s later |
 | A machine is replaced | Start an empty member with the same name. Its peer address may differ if the others have a leader |
 | A voter of four or more is dead | It is [evicted](../docs/zones.md#healing), and "all members" above no longer includes it. It returns by itself |
-| One of three is down and another restarts | No quorum until the first is back or replaced |
+| One of three is down and another restarts | No quorum until the first is back or replaced, unless it has been [evicted](member-exclusion.md) |
 | A majority of the disks is empty or corrupt | The members wait for a [restore](../docs/metastore.md#restore) |
 | The member with the newest log crashes at every start, and the others wait for it | Empty its data directory |
 

@@ -13,7 +13,7 @@ that test, and the Raft library has no protection either. Even with all members 
 |---|---|
 | A disk ID in the metadata store | Detects an empty disk but not an old copy, and makes the queue depend on metadata quorum |
 | Rejoin under a new Raft ID | Needs membership changes, and still needs to know that the disk is old |
-| Treat every start as suspect | Chosen. It costs availability: one dead member plus one restart has no quorum |
+| Treat every start as suspect | Chosen. It costs availability: one dead member plus one restart has no quorum, until that member is [excluded](member-exclusion.md) |
 
 ## Mechanism
 

@@ -39,7 +39,7 @@ The final gate passes 60,000 seeds each of three, four and five members, with 23
 - On an empty disk, etcd takes its ID from any peer, and a lagging peer has the old one. That happened once on separate machines. The gate now writes the ID into an empty log.
 - A member has no lease until it has caught up and verified its keys. Under CPU starvation, live members were evicted while they started, and in one run
   the next two stops took the quorum. The leader now asks a member for a report before it evicts it.
-- Left alone: etcd counts a new learner as an unreachable voter. With three voters of which one is dead, an evicted member returns only after that one does.
+- Left alone: etcd counts a new learner as an unreachable voter. With three voters of which one is dead, an evicted member returns only after that one does, or is [evicted too](member-exclusion.md).
 
 ## What it costs
 

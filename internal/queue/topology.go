@@ -22,7 +22,7 @@ func (c Class) String() string {
 // ReplicaCount is the number of members of every partition.
 const ReplicaCount = 3
 
-// Partition describes the placement of a partition. ID, Class and Members never change.
+// Partition describes the placement of a partition. Only Initialized changes.
 type Partition struct {
 	ID    uint32
 	Class Class
@@ -31,6 +31,8 @@ type Partition struct {
 	// Initialized is set once a Status call has succeeded. From then on the members refuse to
 	// start the partition from three empty disks.
 	Initialized bool
+	// ExcludedMember, if set, was down when the partition was placed. The other two start it alone, and that member counts once it returns.
+	ExcludedMember string
 }
 
 // Removal says whether a partition has left the topology.
@@ -55,6 +57,8 @@ type Topology interface {
 	GetRemoval(id uint32) Removal
 	// GetNodeURL returns the internal URL of the queue node with this name.
 	GetNodeURL(name string) (string, bool)
+	// GetClusterVersion returns the cluster version, or 0 if it is unknown.
+	GetClusterVersion() int
 	// WatchChanges returns a channel that is closed at the next change.
 	WatchChanges() <-chan struct{}
 }

@@ -1,6 +1,6 @@
 # One of three metastore members is dead, and another restarts: no quorum
 
-- **Found by** a model's audit of the promises. **Open:** no safe fix exists with three members and no other state.
+- **Found by** a model's audit of the promises. **Fixed** by [exclusion](../member-exclusion.md) once the member has been dead for 30 s. For a restart before that, no safe fix exists.
 - **Symptom:** the restarted member waits until the dead one returns or is replaced by an empty one.
 - **Proof:** take members A, B and C, and two histories. In the first, C is cut off, nothing is written, A dies, and B restarts with its own disk. In the second, C is cut off, A and B acknowledge a write, A dies, and B restarts with a copy of its disk from before that write. B's disk, and C's disk and memory, are identical in both. A rule that lets B and C form a quorum in the first loses the write in the second.
 
@@ -13,4 +13,4 @@
 
 Five members keep their quorum in this case. `TestMemberWaitsForTheOnlyOtherCurrentMember` runs the second history.
 
-The queue's [gate](../queue-rejoin.md) has the same limit. The expected failure `TestKnownBugRestartBesideDeadMember` shows both.
+The queue's [gate](../queue-rejoin.md) has the same limit. `TestRestartBeforeTheExclusionWaits` and `TestRestartBeforeTheEvictionWaits` keep both.

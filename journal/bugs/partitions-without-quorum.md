@@ -1,10 +1,10 @@
 # Partitions without quorum delay commits and raise every tenant's lag
 
-Both were reproduced, and neither is fixed. No event is lost, and no answer is wrong. The designs below were not built.
+Both were reproduced. No event was lost, and no answer was wrong. The designs below were not built.
 
 ## Two of four queue nodes die
 
-`TestKnownBugClaimsWithoutQuorumStopCommits`. A claims partition without quorum is replaced only on three live nodes.
+A claims partition without quorum was replaced only on three live nodes. It now starts on two, with the third [excluded](../member-exclusion.md#partitions-on-two-nodes), which answers the first row.
 
 | design | why not |
 |---|---|

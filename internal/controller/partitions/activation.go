@@ -20,17 +20,20 @@ const (
 // planActivation divides the new partitions that have a leader. One is omitted while a member has not joined it: after the loss of
 // one other disk, the rejoin check could not tell that member from a second lost disk, and would halt the partition.
 func (c *controller) planActivation(ctx context.Context, view *clusterview.View, started []clusterview.Partition) (activated, discarded []clusterview.Partition) {
-	joinedCounts, previousTimes := c.countJoinedMembers(ctx, started), c.joinStartTimes
+	joinedNames, previousTimes := c.listJoinedMembers(ctx, started), c.joinStartTimes
 	c.joinStartTimes = map[uint32]time.Time{}
 	for _, partition := range started {
 		startTime, isKnown := previousTimes[partition.ID]
-		if !isKnown || hasDownMember(view, partition) {
+		if !isKnown || hasDownFounder(view, partition, isNodeDown) {
 			startTime = time.Now()
 		}
-		switch isJoined := joinedCounts[partition.ID] == queue.ReplicaCount; {
+		isJoined := !slices.ContainsFunc(partition.Members[:], func(name string) bool {
+			return name != partition.ExcludedMember && !slices.Contains(joinedNames[partition.ID], name)
+		})
+		switch {
 		case !isJoined && isDiscardable(view, partition):
 			discarded = append(discarded, partition)
-		case isJoined || isOlderThanRestore(view, partition) || hasDeadMember(view, partition) || time.Since(startTime) >= joinTimeout:
+		case isJoined || isOlderThanRestore(view, partition) || hasDownFounder(view, partition, clusterview.Node.IsDead) || time.Since(startTime) >= joinTimeout:
 			partition.State = clusterview.PartitionActive
 			activated = append(activated, partition)
 		default:
@@ -40,8 +43,8 @@ func (c *controller) planActivation(ctx context.Context, view *clusterview.View,
 	return activated, discarded
 }
 
-// countJoinedMembers asks each member of partitions once. One that does not answer is not counted.
-func (c *controller) countJoinedMembers(ctx context.Context, partitions []clusterview.Partition) map[uint32]int {
+// listJoinedMembers asks each member of partitions once. One that does not answer is not listed.
+func (c *controller) listJoinedMembers(ctx context.Context, partitions []clusterview.Partition) map[uint32][]string {
 	ctx, cancel := context.WithTimeout(ctx, listReplicasTimeout)
 	defer cancel()
 	var names []string
@@ -49,8 +52,8 @@ func (c *controller) countJoinedMembers(ctx context.Context, partitions []cluste
 		names = append(names, partition.Members[:]...)
 	}
 	slices.Sort(names)
-	var mutex sync.Mutex // guards counts
-	counts := map[uint32]int{}
+	var mutex sync.Mutex // guards joinedNames
+	joinedNames := map[uint32][]string{}
 	var group sync.WaitGroup
 	for _, name := range slices.Compact(names) {
 		group.Go(func() {
@@ -62,11 +65,11 @@ func (c *controller) countJoinedMembers(ctx context.Context, partitions []cluste
 			defer mutex.Unlock()
 			for _, replica := range *replicas {
 				if !replica.IsUnjoined {
-					counts[replica.Partition.ID]++
+					joinedNames[replica.Partition.ID] = append(joinedNames[replica.Partition.ID], name)
 				}
 			}
 		})
 	}
 	group.Wait()
-	return counts
+	return joinedNames
 }

@@ -60,7 +60,7 @@ func (c *controller) advanceStates(ctx context.Context, view *clusterview.View) 
 // isDiscardable reports whether a partition that is being created may be deleted without its members.
 // Nothing was appended to it, unless a restore has undone its activation.
 func isDiscardable(view *clusterview.View, partition clusterview.Partition) bool {
-	return hasDeadMember(view, partition) && !isOlderThanRestore(view, partition) && !isLastOfClaimLog(view, partition)
+	return hasDownFounder(view, partition, clusterview.Node.IsDead) && !isOlderThanRestore(view, partition) && !isLastOfClaimLog(view, partition)
 }
 
 func isOlderThanRestore(view *clusterview.View, partition clusterview.Partition) bool {

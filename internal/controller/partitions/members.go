@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -23,6 +24,8 @@ type memberSelector struct {
 	// isFullyZoned is false while one of nodes has no zone, as during the restarts that give an existing cluster its zones.
 	isFullyZoned               bool
 	memberCounts, leaderCounts map[string]int
+	// excludedName is set if only two nodes are available. It is a node that is down, and the third member of every new partition.
+	excludedName string
 }
 
 func newMemberSelector(view *clusterview.View) *memberSelector {
@@ -32,7 +35,27 @@ func newMemberSelector(view *clusterview.View) *memberSelector {
 		zones[n.Zone] = true
 	}
 	s.maxZoneCount, s.isFullyZoned = min(len(zones), queue.ReplicaCount), !zones[""]
+	if len(s.nodes) == queue.ReplicaCount-1 && len(view.Partitions) > 0 && view.GetClusterVersion() >= release.ClusterVersion3 {
+		if down := slices.DeleteFunc(view.ListNodes(queueRole), func(n clusterview.Node) bool { return n.IsLive || n.IsDraining }); len(down) > 0 {
+			s.excludedName = slices.MaxFunc(down, func(a, b clusterview.Node) int { return a.DownSince.Compare(b.DownSince) }).Name
+		}
+	}
 	return s
+}
+
+// canPlace reports whether selectMembers has enough nodes.
+func (s *memberSelector) canPlace() bool {
+	return len(s.nodes) >= queue.ReplicaCount || s.excludedName != ""
+}
+
+// isObsolete reports whether a replacement of partition would be better. isStalled is true for a claims partition that does not answer.
+func (s *memberSelector) isObsolete(partition clusterview.Partition, isSettled, isStalled bool) bool {
+	view := s.view
+	if s.excludedName != "" { // A replacement would lack a member too, so it is better only than a partition without a quorum.
+		return countMatchingMembers(view, partition, clusterview.Node.IsDead) > 1 || isStalled && countMatchingMembers(view, partition, isNodeDown) > 1
+	}
+	return hasDrainingMember(view, partition) || hasDeadMember(view, partition) || isSettled && s.canSpanMoreZones(partition) ||
+		isStalled && hasDownMember(view, partition) // Every commit waits for it, so it is replaced before the member is dead.
 }
 
 func (s *memberSelector) countMembers(members [queue.ReplicaCount]string) {
@@ -52,7 +75,7 @@ func (s *memberSelector) countZones(members [queue.ReplicaCount]string) int {
 	return len(slices.Compact(zones[:]))
 }
 
-// selectMembers returns and counts the members of a new partition, its preferred leader first. REQUIRES: at least three nodes.
+// selectMembers returns and counts the members of a new partition, its preferred leader first. REQUIRES: canPlace.
 //
 // Ties are broken in a fixed order, so the same triples recur. A node then has few peers, and one write to each and one fsync
 // carry a round of all its partitions (journal/ingest-density.md).
@@ -69,8 +92,8 @@ func (s *memberSelector) selectMembers() [queue.ReplicaCount]string {
 			firstOfZone, isZoneUsed[n.Zone] = append(firstOfZone, n.Name), true
 		}
 	}
-	members := [queue.ReplicaCount]string(append(firstOfZone, others...))
-	slices.SortStableFunc(members[:], func(a, b string) int { return cmp.Compare(s.leaderCounts[a], s.leaderCounts[b]) })
+	members := [queue.ReplicaCount]string(slices.Concat(firstOfZone, others, []string{s.excludedName}))
+	slices.SortStableFunc(members[:min(len(s.nodes), len(members))], func(a, b string) int { return cmp.Compare(s.leaderCounts[a], s.leaderCounts[b]) })
 	s.countMembers(members)
 	return members
 }

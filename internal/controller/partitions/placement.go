@@ -9,7 +9,6 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/retry"
-	"github.com/zorvane/zorvane/internal/queue"
 )
 
 const (
@@ -53,14 +52,16 @@ func (c *controller) placePartitions(ctx context.Context, view *clusterview.View
 // partition that it replaces is sealed. Without isSettled, no partition is replaced to improve the spread over zones or nodes.
 func planPlacement(view *clusterview.View, initialClaimShards int, isSettled bool, isStalled func(partition uint32) bool) (created, drained []clusterview.Partition) {
 	selector := newMemberSelector(view)
-	if len(selector.nodes) < queue.ReplicaCount {
+	if !selector.canPlace() {
 		return nil, nil
 	}
 	// pendingCounts has the partitions of each kind that will remain, but are not active yet.
 	pendingCounts := map[clusterview.PartitionKind]int{}
 	createPartition := func(kind clusterview.PartitionKind, claimShard int) {
 		pendingCounts[kind]++
-		created = append(created, clusterview.Partition{Kind: kind, ClaimShard: claimShard, State: clusterview.PartitionCreating, Members: selector.selectMembers()})
+		created = append(created, clusterview.Partition{
+			Kind: kind, ClaimShard: claimShard, State: clusterview.PartitionCreating, Members: selector.selectMembers(), ExcludedMember: selector.excludedName,
+		})
 	}
 
 	var shared, free, obsolete []clusterview.Partition
@@ -69,8 +70,7 @@ func planPlacement(view *clusterview.View, initialClaimShards int, isSettled boo
 	isShardPlaced := map[int]bool{}
 	for _, partition := range view.Partitions {
 		isClaims := partition.Kind == clusterview.PartitionClaims
-		isObsolete := hasDrainingMember(view, partition) || hasDeadMember(view, partition) || isSettled && selector.canSpanMoreZones(partition) ||
-			isStalled(partition.ID) && hasDownMember(view, partition) // Every commit waits for it, so it is replaced before the member is dead.
+		isObsolete := selector.isObsolete(partition, isSettled, isStalled(partition.ID))
 		if isClaims {
 			isShardPlaced[partition.ClaimShard] = !isObsolete && partition.State != clusterview.PartitionDraining
 		}
@@ -141,19 +141,32 @@ func planPlacement(view *clusterview.View, initialClaimShards int, isSettled boo
 	return created, drained
 }
 
-func hasMember(view *clusterview.View, partition clusterview.Partition, isMatch func(clusterview.Node) bool) bool {
-	return slices.ContainsFunc(partition.Members[:], func(name string) bool {
-		member, exists := view.GetNode(name)
-		return exists && isMatch(member)
-	})
+func countMatchingMembers(view *clusterview.View, partition clusterview.Partition, isMatch func(clusterview.Node) bool) (count int) {
+	for _, name := range partition.Members {
+		if member, exists := view.GetNode(name); exists && isMatch(member) {
+			count++
+		}
+	}
+	return count
 }
+
+func hasMember(view *clusterview.View, partition clusterview.Partition, isMatch func(clusterview.Node) bool) bool {
+	return countMatchingMembers(view, partition, isMatch) > 0
+}
+
+// hasDownFounder reports whether isDown holds for a member without which the partition does not start.
+func hasDownFounder(view *clusterview.View, partition clusterview.Partition, isDown func(clusterview.Node) bool) bool {
+	return hasMember(view, partition, func(n clusterview.Node) bool { return n.Name != partition.ExcludedMember && isDown(n) })
+}
+
+func isNodeDown(n clusterview.Node) bool { return !n.IsLive }
 
 func hasDrainingMember(view *clusterview.View, partition clusterview.Partition) bool {
 	return hasMember(view, partition, func(n clusterview.Node) bool { return n.IsDraining })
 }
 
 func hasDownMember(view *clusterview.View, partition clusterview.Partition) bool {
-	return hasMember(view, partition, func(n clusterview.Node) bool { return !n.IsLive })
+	return hasMember(view, partition, isNodeDown)
 }
 
 func hasDeadMember(view *clusterview.View, partition clusterview.Partition) bool {

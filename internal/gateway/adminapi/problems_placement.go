@@ -90,7 +90,7 @@ func listZoneProblems(status *api.ClusterStatus, zone string) (problems []api.Pr
 	}
 	if len(fragile) > 0 {
 		problems = append(problems, api.NewProblem("zone_without_spare", api.SeverityWarning,
-			"the loss of zone %s would leave fewer than three %s, so none of them could restart", zone, strings.Join(fragile, " and ")))
+			"the loss of zone %s would leave fewer than three %s, which have no quorum while one of them restarts", zone, strings.Join(fragile, " and ")))
 	}
 	return problems
 }

@@ -54,7 +54,7 @@ func TestPlacementProblemsNameWhatAZoneLossWouldStop(t *testing.T) {
 	status, nodes := newZonedStatus()
 	nodes["queue-4"].Draining, nodes["queue-5"].Draining = true, true
 	require.Equal(t, []api.Problem{api.NewProblem("zone_without_spare", api.SeverityWarning,
-		"the loss of zone a would leave fewer than three queue nodes, so none of them could restart")}, listPlacementProblems(status))
+		"the loss of zone a would leave fewer than three queue nodes, which have no quorum while one of them restarts")}, listPlacementProblems(status))
 }
 
 // isStatusHealthy reports whether `zorvane status` would exit with 0.

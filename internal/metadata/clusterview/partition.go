@@ -30,12 +30,14 @@ const (
 
 // Partition describes one queue partition.
 //
-// Invariants: an ID is never reused; Members never change; OwnerEpoch increases whenever Owner or OwnerLease changes.
+// Invariants: an ID is never reused; Members and ExcludedMember never change; OwnerEpoch increases whenever Owner or OwnerLease changes.
 type Partition struct {
 	ID      uint32         `json:"id"`
 	Members [3]string      `json:"members"`
 	Kind    PartitionKind  `json:"kind"`
 	State   PartitionState `json:"state"`
+	// ExcludedMember was down when only two queue nodes were available. The other members start the partition without it.
+	ExcludedMember string `json:"excluded_member,omitempty"`
 	// ClaimShard is the deduplication shard of a claims partition.
 	ClaimShard int `json:"claim_shard,omitempty"`
 	// ReservedFor is the tenant of an overflow partition, or zero while it is in the pool.

@@ -23,7 +23,7 @@ func (c NodeStore) SetFull(ctx context.Context, isFull bool) error {
 	return c.etcd.SetFlag(ctx, schema.FullKey, isFull, "the database is over its soft limit")
 }
 
-// MinVoterCount is the smallest number of voters that tolerates the restart of one.
+// MinVoterCount is the smallest number of voters that keeps its quorum during the restart of one.
 const MinVoterCount = 3
 
 // EvictedMemberPrefix has a key for each member that may add itself again.

@@ -46,10 +46,14 @@ func (t topology) GetNodeURL(name string) (string, bool) {
 	return node.URL, exists
 }
 
+func (t topology) GetClusterVersion() int { return t.source.GetView().GetClusterVersion() }
+
 func (t topology) WatchChanges() <-chan struct{} { return t.source.GetView().Changed() }
 
 func convertPartition(partition clusterview.Partition) queue.Partition {
-	converted := queue.Partition{ID: partition.ID, Members: partition.Members, Initialized: partition.State != clusterview.PartitionCreating}
+	converted := queue.Partition{
+		ID: partition.ID, Members: partition.Members, ExcludedMember: partition.ExcludedMember, Initialized: partition.State != clusterview.PartitionCreating,
+	}
 	if partition.Kind == clusterview.PartitionClaims {
 		converted.Class = queue.ClassClaims
 	}

@@ -25,6 +25,8 @@ const (
 	// commandPointer is commandRecord if the floor admits its epoch, and has no effect otherwise.
 	commandPointer
 	commandRaiseFloor
+	// commandExclusion takes effect when it is appended. See [exclusion].
+	commandExclusion
 )
 
 // command is the data of a Raft entry. It describes its whole effect, so that applying it needs
@@ -48,6 +50,8 @@ type command struct {
 
 	reference queue.Reference
 	floor     uint64
+
+	exclusion exclusion
 }
 
 func (c command) encode() []byte {
@@ -67,6 +71,8 @@ func (c command) encode() []byte {
 		return wire.AppendUints(encoded, c.tenantHash, c.reference.PayloadEpoch, uint64(c.reference.Bytes))
 	case commandRaiseFloor:
 		return wire.AppendUints(encoded, c.floor)
+	case commandExclusion:
+		return wire.AppendUints(encoded, uint64(c.exclusion))
 	default:
 		return encoded
 	}
@@ -94,6 +100,8 @@ func decodeCommand(encoded []byte) command {
 		c.tenantHash, c.reference = d.ReadUint(), queue.Reference{PayloadEpoch: d.ReadUint(), Bytes: d.ReadUint32()}
 	case commandRaiseFloor:
 		c.floor = d.ReadUint()
+	case commandExclusion:
+		c.exclusion = exclusion(d.ReadUint())
 	default:
 	}
 	return c

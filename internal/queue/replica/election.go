@@ -40,9 +40,11 @@ func (g *group) tick() {
 	g.storeCommit()
 	g.requestRepairs()
 	g.rejoinIfUnrepairable()
+	g.rejoinIfNoLeaderComes()
 	for member := range g.joiners {
 		g.joiners[member].tick()
 	}
+	g.tickContacts()
 	if g.rejoinCheck != nil {
 		g.tickRejoinCheck()
 	}
@@ -59,6 +61,7 @@ func (g *group) tick() {
 		g.probeForDeletion()
 	}
 	if g.isLeader() {
+		g.advanceExclusion()
 		g.tickLeader()
 	} else {
 		g.tickFollower()
@@ -86,7 +89,7 @@ func (g *group) hasUsableLeader() bool {
 	case noMember:
 		return false
 	case g.self:
-		return g.isReachable(others[0]) || g.isReachable(others[1])
+		return g.isCounted(others[0]) || g.isCounted(others[1])
 	default:
 		return g.isReachable(g.leader) && g.timers.leaderSilentTicks < leaderTimeoutTicks
 	}

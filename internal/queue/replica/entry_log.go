@@ -23,8 +23,9 @@ type logBase struct {
 	position    queue.Position
 	isSealed    bool
 	sealPayload []byte
-	// floor ends a state record or a snapshot, so appendEncoded and readLogBase omit it.
-	floor uint64
+	// floor and exclusion end a state record or a snapshot, so appendEncoded and readLogBase omit them.
+	floor     uint64
+	exclusion exclusion
 }
 
 func (b *logBase) getID() EntryID { return EntryID{Term: b.term, Index: b.index} }
@@ -41,12 +42,26 @@ func readLogBase(d *wire.Decoder) logBase {
 	}
 }
 
-func encodeLogBase(base logBase) []byte { return wire.AppendUints(base.appendEncoded(nil), base.floor) }
+func (b *logBase) appendLastFields(buffer []byte) []byte {
+	return wire.AppendUints(buffer, b.floor, uint64(b.exclusion))
+}
+
+// readLastFields leaves the fields that an earlier release did not write at zero.
+func (b *logBase) readLastFields(d *wire.Decoder) {
+	if !d.IsEmpty() {
+		b.floor = d.ReadUint()
+	}
+	if !d.IsEmpty() {
+		b.exclusion = exclusion(d.ReadUint())
+	}
+}
+
+func encodeLogBase(base logBase) []byte { return base.appendLastFields(base.appendEncoded(nil)) }
 
 func decodeLogBase(encoded []byte) (logBase, error) {
 	d := wire.NewDecoder(encoded)
 	base := readLogBase(&d)
-	base.floor = d.ReadUint()
+	base.readLastFields(&d)
 	return base, d.Finish()
 }
 
@@ -75,6 +90,8 @@ type entryLog struct {
 	payloadBytes int64
 	// lastFragmentedIndex is at least the index of the last commandLastFragment.
 	lastFragmentedIndex uint64
+	// exclusions has each commandExclusion of entries, in order.
+	exclusions []exclusionEntry
 }
 
 func (l *entryLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }

@@ -62,6 +62,7 @@ type group struct {
 	rejoinCheck  *rejoinCheck
 	catchUpIndex uint64
 	joiners      [queue.ReplicaCount]joiner
+	contacts     [queue.ReplicaCount]contact
 
 	// transmissions has the last message with payloads to each member.
 	transmissions [queue.ReplicaCount]transmission
@@ -160,7 +161,10 @@ func (g *group) handleRaftMessage(member int, message *Message) {
 	if message.RaftType == pb.MsgHeartbeatResp { // It triggers retransmissions.
 		g.peers[member].deliveredProbeTick = message.ProbeTick
 	}
-	if g.raft == nil || !g.admitElectionMessage(member, message.RaftType) {
+	if message.IsThirdMemberReachable {
+		g.recordContact(g.getThirdMember(member))
+	}
+	if g.raft == nil || !g.admitMemberMessage(member, message.RaftType) || !g.admitElectionMessage(member, message.RaftType) {
 		return
 	}
 	// One allocation holds the message and the values that it points to.
@@ -309,6 +313,7 @@ func (g *group) deliverMessage(m *pb.Message) {
 	message := &Message{
 		Kind: KindRaft, RaftType: m.GetType(), Term: m.GetTerm(), Commit: m.GetCommit(), Context: m.GetContext(),
 		Previous: EntryID{Term: m.GetLogTerm(), Index: m.GetIndex()}, Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+		IsThirdMemberReachable: g.isReachable(g.getThirdMember(member)),
 	}
 	if count := len(m.GetEntries()); count > 0 {
 		if m.GetIndex() < g.log.base.index {

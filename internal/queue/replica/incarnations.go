@@ -22,7 +22,8 @@ func (i Incarnation) isNewerThan(other Incarnation) bool {
 //
 // Invariants:
 //  1. A replica ignores the votes, entries and acknowledgements of an incarnation that is older than the one in its list.
-//  2. An incarnation passes the rejoin check only after both other members have it in their incarnation lists.
+//  2. An incarnation passes the rejoin check only after the other members have it in their incarnation lists. An excluded
+//     member need not: an older incarnation ignores it until it has committed an entry with the third.
 type Incarnations [queue.ReplicaCount]Incarnation
 
 func (r *Incarnations) appendEncoded(buffer []byte) []byte {

@@ -19,7 +19,7 @@ const (
 )
 
 func (g *group) canTakeLeadership(member int) bool {
-	return g.isReachable(member) && !g.peers[member].health.IsYielding
+	return g.isCounted(member) && !g.peers[member].health.IsYielding
 }
 
 // balanceLeadership hands the partition to another member if this node yields or is the only full one, and otherwise

@@ -18,7 +18,7 @@ type Kind uint8
 const (
 	// KindHeartbeat: Health, ProbeTick. It concerns the node, not a partition.
 	KindHeartbeat Kind = iota
-	// KindRaft: RaftType, Term, Previous, Commit, Reject, RejectHint, Context, Entries, ProbeTick.
+	// KindRaft: RaftType, Term, Previous, Commit, Reject, RejectHint, Context, Entries, ProbeTick, IsThirdMemberReachable.
 	// The Context of a snapshot is its encoded base.
 	KindRaft
 	// KindDeleted says that the sender has a tombstone.
@@ -27,7 +27,7 @@ const (
 	KindJoinRequest
 	// KindJoinGrant: Term, Commit.
 	KindJoinGrant
-	// KindLogReport: Term, Target (the last entry), IsVoter, HasJoined.
+	// KindLogReport: Term, Target (the last entry), IsVoter, HasJoined, Exclusion.
 	KindLogReport
 	// KindCopyRequest: Previous, Target.
 	KindCopyRequest
@@ -85,6 +85,10 @@ type Message struct {
 	ProbeTick uint64
 	// Entries follow Previous. Outgoing ones have an Extent, incoming ones a Payload.
 	Entries []MessageEntry
+
+	// Release 0.2.0 neither sends nor reads the fields below. Exclusion is that of the sender's log.
+	Exclusion              exclusion
+	IsThirdMemberReachable bool
 }
 
 // MessageEntry is a Raft entry in a Message.
@@ -134,6 +138,7 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 			return buffer[:start], &PayloadError{Reference: reference, Cause: err}
 		}
 	}
+	buffer = wire.AppendUints(buffer, uint64(m.Exclusion), wire.EncodeBool(m.IsThirdMemberReachable))
 	return wire.EndFrame(buffer, start), nil
 }
 
@@ -160,6 +165,9 @@ func (m *Message) Decode(body []byte) error {
 			return fmt.Errorf("%w: payload checksum is %08x, expected %08x", wire.ErrMalformed, actual, entry.Extent.Checksum)
 		}
 		m.Entries = append(m.Entries, entry)
+	}
+	if !d.IsEmpty() {
+		m.Exclusion, m.IsThirdMemberReachable = exclusion(d.ReadUint()), d.ReadBool()
 	}
 	return d.Finish()
 }

@@ -70,6 +70,8 @@ type Node struct {
 	// slowEgressTicks counts recent ticks at which hasSlowEgress was true. The node yields until slowEgressEndTick.
 	slowEgressTicks   int
 	slowEgressEndTick uint64
+	// exclusionDelayTicks is the argument of SetExclusionDelay.
+	exclusionDelayTicks int
 
 	groups map[uint32]*group
 	// groupList and peerList give iteration a deterministic order.
@@ -116,6 +118,9 @@ func (n *Node) SetPartition(partition queue.Partition) {
 	if g == nil {
 		n.rotateFullLogFile()
 		g = n.addGroup(partition.ID, partition.Members)
+		if member := slices.Index(partition.Members[:], partition.ExcludedMember); member != noMember {
+			g.log.base.exclusion = exclusionExcluded + exclusion(member)
+		}
 		g.writeState()
 		g.start()
 	}
@@ -251,7 +256,7 @@ type Statistics struct {
 	LeaderCount    int
 	// TransferableCount is the number of leaderships that another member could take.
 	TransferableCount int
-	// RejoiningCount is the number of replicas that do not vote yet, or have not synced what they copied.
+	// RejoiningCount is the number of replicas whose votes do not count yet, or that have not synced what they copied.
 	RejoiningCount int
 	// HaltedCount is the number of replicas that wait for an operator, because continuing could lose acknowledged records.
 	HaltedCount       int
@@ -277,7 +282,7 @@ func (n *Node) GetStatistics() Statistics {
 				statistics.TransferableCount++
 			}
 		}
-		if !g.isVoter() || g.joinBatch > n.syncedBatch {
+		if !g.isVoter() || g.isIgnored(g.self) || g.joinBatch > n.syncedBatch {
 			statistics.RejoiningCount++
 		}
 		if g.rejoinCheck != nil && g.rejoinCheck.isHalted {

@@ -52,7 +52,7 @@ func (g *group) encodeState() []byte {
 	for _, name := range g.members {
 		metadata = wire.AppendBytes(metadata, name)
 	}
-	g.node.metadataBuffer = wire.AppendUints(g.incarnations.appendEncoded(metadata), g.log.base.floor)
+	g.node.metadataBuffer = g.log.base.appendLastFields(g.incarnations.appendEncoded(metadata))
 	return g.node.metadataBuffer
 }
 
@@ -98,8 +98,12 @@ func (g *group) indexEntry(entry logEntry) {
 	g.node.entryCount++
 	g.log.entries = append(g.log.entries, entry)
 	g.log.payloadBytes += int64(entry.extent.Size)
-	if decodeCommand(entry.command).kind == commandLastFragment {
+	switch c := decodeCommand(entry.command); c.kind {
+	case commandLastFragment:
 		g.log.lastFragmentedIndex = g.log.getLastIndex()
+	case commandExclusion:
+		g.log.exclusions = append(g.log.exclusions, exclusionEntry{index: g.log.getLastIndex(), value: c.exclusion})
+	default:
 	}
 }
 
@@ -112,6 +116,7 @@ func (g *group) releaseEntries(low, high uint64) {
 		g.log.payloadBytes -= int64(extent.Size)
 		delete(g.damagedEntries, index)
 	}
+	g.log.exclusions = slices.DeleteFunc(g.log.exclusions, func(e exclusionEntry) bool { return e.index > low && e.index <= high })
 }
 
 // truncateLog drops the entries after lastIndex. The caller writes the record that says so.
@@ -127,7 +132,7 @@ func (g *group) compactLog(index uint64) {
 		return
 	}
 	base := g.records.compact(g.log.getID(index))
-	base.floor = g.log.findFloor(index)
+	base.floor, base.exclusion = g.log.findFloor(index), g.log.findExclusion(index).value
 	g.releaseEntries(g.log.base.index, index)
 	g.log.entries = dropPrefix(g.log.entries, int(index-g.log.base.index))
 	g.log.base = base

@@ -117,7 +117,7 @@ func (r *recordIndex) applyCommand(entry EntryID, c command, extent wal.Extent) 
 		if !r.isSealed() {
 			return wire.CodeNotSealed
 		}
-	case commandNoop, commandFragment:
+	case commandNoop, commandFragment, commandExclusion:
 	}
 	return wire.CodeOK
 }

@@ -90,9 +90,7 @@ func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wa
 		if !d.IsEmpty() {
 			p.incarnations = readIncarnations(&d)
 		}
-		if !d.IsEmpty() {
-			p.base.floor = d.ReadUint()
-		}
+		p.base.readLastFields(&d)
 	case recordEntry, recordRewrittenEntry:
 		index, term, previousTerm := d.ReadUint(), d.ReadUint(), d.ReadUint()
 		if recordType == recordEntry {

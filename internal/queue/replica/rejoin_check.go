@@ -21,7 +21,8 @@ const (
 // Comparison, for when the others have no majority. The replica gets a report from both, copies the
 // newest of the three logs, and moves to a term above all three. Each forgotten promise was made to
 // a member that has a record of it, so it is restored or obsolete. Copying matters: a replica that only
-// compared would vote with a short log if the newest member then stalled.
+// compared would vote with a short log if the newest member then stalled. One report is enough if the newer of
+// the two logs has the [exclusion] of the third member.
 //
 // Both assume that at most one member at a time has lost synced data. Beyond that, offsets can be reused, so
 // a comparison starts a new generation.
@@ -47,6 +48,7 @@ type logReport struct {
 	term               uint64
 	last               EntryID
 	isVoter, hasJoined bool
+	exclusion          exclusion
 }
 
 func (g *rejoinCheck) discardReports() {
@@ -90,6 +92,7 @@ func (g *group) handleRejoinReply(member int, message *Message) {
 	case message.Kind == KindLogReport && g.rejoinCheck.source == noMember:
 		g.rejoinCheck.reports[member] = logReport{
 			isPresent: true, term: message.Term, last: message.Target, isVoter: message.IsVoter, hasJoined: message.HasJoined,
+			exclusion: message.Exclusion,
 		}
 		g.compareLogs()
 	case message.Kind == KindCopyReply && member == g.rejoinCheck.source && message.Target == g.rejoinCheck.target && message.Previous.Index == g.rejoinCheck.cursor:
@@ -100,20 +103,24 @@ func (g *group) handleRejoinReply(member int, message *Message) {
 func (g *group) compareLogs() {
 	check := g.rejoinCheck
 	isRepairable := g.dropUnrepairableEntries()
-	check.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
-	newest, highestTerm, voterCount, joinedCount := g.self, g.term, 0, 0
+	check.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined, exclusion: g.log.getExclusion()}
+	newest := g.self
 	for member, report := range check.reports {
-		if !report.isPresent {
-			return
-		}
 		if report.last.isNewerThan(check.reports[newest].last) {
 			newest = member
 		}
+	}
+	excludedMember := check.reports[newest].exclusion.getExcludedMember()
+	highestTerm, voterCount, joinedCount := g.term, 0, 0
+	for member, report := range check.reports {
+		if !report.isPresent && member != excludedMember {
+			return
+		}
 		highestTerm = max(highestTerm, report.term)
-		if report.isVoter {
+		if report.isVoter && member != excludedMember {
 			voterCount++
 		}
-		if report.hasJoined {
+		if report.hasJoined || member == excludedMember { // Its disk has nothing that the others lack.
 			joinedCount++
 		}
 	}
@@ -269,7 +276,9 @@ func (g *group) finishJoin(member int) {
 }
 
 func (g *group) sendLogReport(member int) {
-	g.sendMessage(member, &Message{Kind: KindLogReport, Term: g.term, Target: g.log.getLastID(), IsVoter: g.isVoter(), HasJoined: g.hasJoined})
+	g.sendMessage(member, &Message{
+		Kind: KindLogReport, Term: g.term, Target: g.log.getLastID(), IsVoter: g.isVoter(), HasJoined: g.hasJoined, Exclusion: g.log.getExclusion(),
+	})
 }
 
 func (g *group) handleJoinRequest(member int) {

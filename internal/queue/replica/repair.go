@@ -109,11 +109,11 @@ func (g *group) handleRepairReply(reply *Message) {
 	}
 }
 
-// rejoinIfUnrepairable returns a replica to the rejoin check if both other members are running, neither repairs an uncommitted entry, and
+// rejoinIfUnrepairable returns a replica to the rejoin check if both other members are running or excluded, neither repairs an uncommitted entry, and
 // one of them stays in the rejoin check. That one may be waiting for a copy of the entry, and only a comparison of the logs can drop it.
 func (g *group) rejoinIfUnrepairable() {
 	isRejoining := func(member int) bool { return g.joiners[member].isRejoining() }
-	isLive := func(member int) bool { return g.peers[member].isLive() }
+	isLive := func(member int) bool { return g.peers[member].isLive() || g.hasExcluded(member) }
 	if g.raft == nil || !slices.ContainsFunc(g.listOthers(), isRejoining) || !g.areBothOthers(isLive) || !g.hasUncommittedCorruption() {
 		g.timers.unrepairedTicks = 0
 	} else if g.timers.unrepairedTicks++; g.timers.unrepairedTicks >= rejoinTimeoutTicks {

@@ -114,8 +114,8 @@ func (f *faultInjector) healNetwork() {
 	f.lossProbability, f.maxDelaySteps = 0, 1
 }
 
-// runSimulation returns the first violation or panic as an error.
-func runSimulation(seed uint64, config Config) (s *simulator, err error) {
+// runSimulation returns the first violation or panic as an error. Each of hooks is called before every step that has faults.
+func runSimulation(seed uint64, config Config, hooks ...func(*faultInjector)) (s *simulator, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -130,6 +130,9 @@ func runSimulation(seed uint64, config Config) (s *simulator, err error) {
 	s.runTicks(30)
 	faultProbability := []float64{0.01, 0.03, 0.06}[seed%3]
 	for range 600 * stepsPerTick {
+		for _, hook := range hooks {
+			hook(f)
+		}
 		if s.drawBool(faultProbability) {
 			f.injectFault()
 		}

@@ -41,6 +41,10 @@ type simulator struct {
 	blockedLinks    map[[2]string]bool
 	lossProbability float64
 	maxDelaySteps   int
+	// exclusionDelayTicks applies to the nodes from their next applyTopology on.
+	exclusionDelayTicks int
+	// rewriteMessage, if set, changes each message before its recipient handles it.
+	rewriteMessage func(sender string, recipient *Node, message *Message)
 
 	isMetastoreDown bool
 	recordedLosses  []uint32
@@ -123,6 +127,9 @@ func (s *simulator) runStep() {
 		case recipient.node != nil:
 			var message Message
 			checkThat(message.Decode(p.body) == nil, "undecodable message")
+			if s.rewriteMessage != nil {
+				s.rewriteMessage(p.from, recipient.node, &message)
+			}
 			recipient.node.HandleMessage(p.from, &message)
 		}
 	}
@@ -199,6 +206,7 @@ func (n *simulatedNode) start() {
 }
 
 func (n *simulatedNode) applyTopology() {
+	n.node.SetExclusionDelay(n.simulator.exclusionDelayTicks)
 	for _, model := range n.simulator.partitions {
 		n.node.SetPartition(model.partition)
 	}

@@ -41,7 +41,7 @@ func hasPayload(entries []MessageEntry) bool {
 }
 
 func (g *group) hasSpace(member int) bool {
-	return g.isReachable(member) && !g.peers[member].health.IsFull
+	return g.isCounted(member) && !g.peers[member].health.IsFull
 }
 
 // isOutOfSpace reports that this leader refuses appends. A payload that no follower can store would block the trims behind it.

@@ -37,7 +37,9 @@ func (g *group) dropUnrepairableEntries() bool {
 	if isCommitted && !g.node.config.AcceptDataLoss {
 		return false
 	}
-	g.rejoinCheck.hasPossibleLoss = isCommitted || !g.areBothOthers(func(member int) bool { return g.rejoinCheck.reports[member].isVoter })
+	g.rejoinCheck.hasPossibleLoss = isCommitted || !g.areBothOthers(func(member int) bool {
+		return g.rejoinCheck.reports[member].isVoter || g.hasExcluded(member)
+	})
 	if g.rejoinCheck.hasPossibleLoss && !g.rejoinCheck.isLossRecorded {
 		return false
 	}
@@ -48,11 +50,15 @@ func (g *group) dropUnrepairableEntries() bool {
 }
 
 // findUnrepairableEntry returns the first damaged entry that is newer than the logs that both other members have reported to the rejoin check.
+// An excluded member need not report.
 func (g *group) findUnrepairableEntry() (index uint64, isFound bool) {
 	for _, index := range slices.Sorted(maps.Keys(g.damagedEntries)) {
 		mayHaveEntry := func(member int) bool {
 			report := g.rejoinCheck.reports[member]
-			return !report.isPresent || !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
+			if !report.isPresent {
+				return !g.hasExcluded(member)
+			}
+			return !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
 		}
 		if !slices.ContainsFunc(g.listOthers(), mayHaveEntry) {
 			return index, true

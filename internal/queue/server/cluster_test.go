@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 	queueclient "github.com/zorvane/zorvane/internal/queue/client"
@@ -71,6 +72,8 @@ func (t fileTopology) GetPartition(id uint32) (queue.Partition, bool) {
 }
 
 func (t fileTopology) ListPartitions() []queue.Partition { return t.Partitions }
+
+func (fileTopology) GetClusterVersion() int { return release.MaxClusterVersion }
 
 func (fileTopology) GetRemoval(uint32) queue.Removal { return queue.RemovalNone }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/replica"
@@ -259,6 +260,9 @@ func (e *engine) applyTopology() <-chan struct{} {
 		e.replicas.SetPartition(partition)
 	}
 	e.replicas.RemovePartitions(e.topology.GetRemoval)
+	if e.topology.GetClusterVersion() >= release.ClusterVersion3 {
+		e.replicas.SetExclusionDelay(replica.ExclusionDelayTicks)
+	}
 	return changed
 }
 

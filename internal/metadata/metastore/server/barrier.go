@@ -56,12 +56,19 @@ func (m *member) runBarrier(ctx context.Context, request *barrierRequest) (*barr
 	switch requester := findMember(server, request.Name); {
 	case requester == nil && !request.MayJoin && !slices.Contains(evicted, request.Name):
 		err = fmt.Errorf("%s is not a member: start it with --join and an empty data directory to add it", request.Name)
+	case requester == nil && len(server.Cluster().Members()) == pairSize && !hasLearners(server.Cluster().Members()):
+		if err = addMember(ctx, server, request, false); err == nil {
+			err = errors.New("the member is added, and starts once both voters have reported that")
+		}
 	case requester == nil || requester.IsLearner:
 		err = addLearner(ctx, running, request, requester)
 	default:
 		if !slices.Equal(requester.PeerURLs, []string{request.PeerURL}) {
 			requester.PeerURLs = []string{request.PeerURL}
 			_, err = server.UpdateMember(ctx, *requester)
+		}
+		if err == nil {
+			_, err = m.getReport() // It deletes the confirmation of an earlier pair.
 		}
 		if err == nil {
 			err = startNewTerm(ctx, server, request.Successors)
@@ -98,13 +105,17 @@ func addLearner(ctx context.Context, running *runningMember, request *barrierReq
 			return fmt.Errorf("remove learner %s: %w", request.Name, err)
 		}
 	}
+	return addMember(ctx, server, request, true)
+}
+
+func addMember(ctx context.Context, server *etcdserver.EtcdServer, request *barrierRequest, isLearner bool) error {
 	_, err := server.AddMember(ctx, membership.Member{
 		ID:             types.ID(rand.Uint64()),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{request.PeerURL}, IsLearner: true},
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{request.PeerURL}, IsLearner: isLearner},
 		Attributes:     membership.Attributes{Name: request.Name},
 	})
 	if err != nil {
-		return fmt.Errorf("add learner %s: %w", request.Name, err)
+		return fmt.Errorf("add member %s: %w", request.Name, err)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ import (
 
 // databaseState is the part of etcd's database that the rejoin check needs.
 type databaseState struct {
-	appliedIndex                                      uint64
+	appliedIndex, appliedTerm                         uint64
 	members                                           []*membership.Member
 	scheduledCompactRevision, finishedCompactRevision int64
 }
@@ -104,6 +104,9 @@ func (s *databaseState) decodeNamedValue(name string, value []byte) error {
 	case string(schema.MetaTermKeyName), string(schema.AuthRevisionKeyName):
 		if len(value) != 8 {
 			return fmt.Errorf("the value has %d bytes: expected 8", len(value))
+		}
+		if name == string(schema.MetaTermKeyName) {
+			s.appliedTerm = binary.BigEndian.Uint64(value)
 		}
 	case string(schema.ScheduledCompactKeyName):
 		s.scheduledCompactRevision = mvcc.BytesToRev(value).Main

@@ -52,6 +52,9 @@ type diskState struct {
 	members             []*membership.Member
 	// appliedIndex can exceed lastIndex after a crash, because etcd applies committed entries while it writes them to the log.
 	appliedIndex uint64
+	// commitIndex is the entry after which members holds.
+	commitIndex uint64
+	freeTerm    uint64
 }
 
 // isEmpty reports whether no member has used the disk.
@@ -101,6 +104,7 @@ func (d disk) readState() (state diskState, err error) {
 	}
 	state.clusterID, state.memberID = log.metadata.GetClusterID(), log.metadata.GetNodeID()
 	state.lastTerm, state.lastIndex, state.appliedIndex = log.lastTerm, log.lastIndex, appliedIndex
+	state.commitIndex, state.freeTerm = max(appliedIndex, log.hardState.GetCommit()), getFreeTerm(log.hardState)
 	if err := log.file.Close(); err != nil {
 		return state, err
 	}
@@ -187,16 +191,12 @@ type logHeader struct {
 // replaceWithEmptyLog discards the disk and creates a log without entries. Without a log, etcd would start at term 0, and would take
 // its ID from any peer, although a lagging one still has the ID from before an eviction.
 func (d disk) replaceWithEmptyLog(header logHeader) error {
-	metadata, err := proto.Marshal(&pb.Metadata{NodeID: &header.memberID, ClusterID: &header.clusterID})
-	if err != nil {
-		return err
-	}
 	if err := d.discard(); err != nil {
 		return err
 	}
-	file, err := wal.Create(d.logger, datadir.ToWALDir(d.directory), metadata)
+	file, err := d.createLog(header)
 	if err != nil {
-		return fmt.Errorf("create log: %w", err)
+		return err
 	}
 	return errors.Join(file.Save(&raftpb.HardState{Term: &header.term}, nil), file.Close())
 }
@@ -226,6 +226,10 @@ func mapVoterIDs(members []*membership.Member) map[string]uint64 {
 		}
 	}
 	return ids
+}
+
+func hasLearners(members []*membership.Member) bool {
+	return slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner })
 }
 
 // applyMembershipChanges returns members after the changes in entries. The database lags behind the log, and etcd applies them at its start.

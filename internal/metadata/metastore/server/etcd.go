@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc"
 
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
@@ -33,6 +35,8 @@ const (
 // runningMember is one run of etcd.
 type runningMember struct {
 	etcd *embed.Etcd
+	// raftNode is only read. etcd exports no term but that of the last applied entry.
+	raftNode raft.Node
 	// initialDatabase is etcd's database until a snapshot replaces it.
 	initialDatabase backend.Backend
 	// database is what the store uses: a checkedBackend, except between the arrival of a database and its verification.
@@ -72,6 +76,7 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	running.initialDatabase, running.database = running.etcd.Server.Backend(), findStoreBackend(running.etcd.Server.KV())
+	running.raftNode = *getFieldPointer[raft.Node](reflect.ValueOf(running.etcd.Server).Elem().FieldByName("r"), "Node")
 	// etcd also stops by itself, when its member is removed. It waits for an attached goroutine before it closes the database.
 	running.etcd.Server.GoAttach(func() {
 		<-running.etcd.Server.StoppingNotify()

@@ -36,8 +36,7 @@ func TestRestartIsHarmlessOnceDeadVotersAreEvicted(t *testing.T) {
 	c.stop(2)
 	c.write(3)
 	c.emptyDisk(2)
-	time.Sleep(2 * c.evictionDelay)
-	c.waitForVoterCount(metastore.MinVoterCount)
+	c.waitForVoterCount(pairSize)
 	c.start(2)
 	c.requireAllWrites()
 	c.stop(0, 1, 2) // A start without a leader does not wait for the evicted members either.

@@ -23,7 +23,10 @@ import (
 // restartDelay paces the restarts of etcd within the process.
 const restartDelay = 200 * time.Millisecond
 
-var errRemoved = errors.New("etcd stopped, because this member was removed from the cluster")
+var (
+	errRemoved   = errors.New("etcd stopped, because this member was removed from the cluster")
+	errPairWaits = errors.New("two voters wait for this member to stop")
+)
 
 // member is one metastore process. It alternates between waiting in the rejoin check and running etcd.
 type member struct {
@@ -47,6 +50,7 @@ type member struct {
 	// rejoinReport is nil while the disk is being inspected. running is nil while etcd is not running.
 	rejoinReport atomic.Pointer[report]
 	running      atomic.Pointer[runningMember]
+	pair         pairFile
 	// waitReason is why the member last had to wait, or nil.
 	waitReason atomic.Pointer[string]
 	// lastCallError explains why a member counts as unreachable: it may have another secret or release.
@@ -66,6 +70,9 @@ func (m *member) run(ctx context.Context) error {
 		case errors.Is(err, errRemoved):
 			m.logger.Warn("this member was removed; it rejoins if the removal was an eviction")
 			m.wasRemoved, err = true, nil
+		case errors.Is(err, errPairWaits):
+			m.logger.Warn("returning to the rejoin check", "reason", err)
+			err = nil
 		case isTransient:
 			m.logger.Warn("cannot join the metastore; retrying", "error", err)
 			err = nil
@@ -140,6 +147,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	case <-ctx.Done():
 		return nil
 	}
+	group.Go(func() error { return m.maintainPair(ctx, running) })
 	if err := m.verifyDatabase(ctx, running); err != nil {
 		return err
 	}
@@ -171,7 +179,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	group.Go(func() error { return space.run(ctx) })
 	group.Go(func() error { return m.monitorDatabase(ctx, running) })
 	group.Go(func() error { return m.monitorKeys(ctx, running) })
-	group.Go(func() error { return m.evictDeadVoters(ctx, server, client.NodeStore, space.watcher) })
+	group.Go(func() error { return m.evictDeadMembers(ctx, server, client.NodeStore, space.watcher) })
 	client.Register(m.node)
 	<-ctx.Done()
 	return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -60,6 +61,14 @@ func (m *member) passRejoinCheck(ctx context.Context) (startPlan, error) {
 		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.corruption != nil,
 		IsRemoved: state.lastIndex > 0 && !slices.ContainsFunc(state.members, func(m *membership.Member) bool { return uint64(m.ID) == state.memberID }),
 		ClusterID: state.clusterID, MemberID: state.memberID, Voters: mapVoterIDs(state.members),
+		CommitIndex: state.commitIndex, HasLearners: hasLearners(state.members), FreeTerm: state.freeTerm, RunID: rand.Uint64() | 1,
+	}
+	m.pair.mutex.Lock()
+	m.pair.value = m.disk.readPairConfirmation()
+	err = m.addPairLocked(&self)
+	m.pair.mutex.Unlock()
+	if err != nil {
+		return startPlan{}, err
 	}
 	m.rejoinReport.Store(&self)
 
@@ -150,22 +159,38 @@ func (m *member) tryRejoinCheck(ctx context.Context, self report, state diskStat
 	case actionStart, actionCreate:
 	}
 
+	isCopied := !isDiskUsable && next.copySource.Name != "" && header.memberID != 0
+	if isCopied {
+		if err := m.copyDatabase(ctx, next.copySource, header); err != nil {
+			m.rejoinReport.Store(new(self))
+			return plan, err
+		}
+	}
 	self.IsRunning, self.IsRemoved = true, false
 	if !isDiskUsable {
-		self.LastTerm, self.LastIndex, self.MemberID, self.IsDamaged, self.Voters = 0, 0, 0, false, nil
+		self.LastTerm, self.LastIndex, self.CommitIndex, self.MemberID, self.IsDamaged, self.Voters = 0, 0, 0, 0, false, nil
+		self.PairConfirmation = entryID{}
 	}
+	m.pair.mutex.Lock()
+	defer m.pair.mutex.Unlock()
 	m.rejoinReport.Store(&self)
 	m.hasCrashed = false
-	m.logger.Info("passed the rejoin check", "new_cluster", plan.isNewCluster, "term", header.term, "last_index", self.LastIndex)
+	m.logger.Info("passed the rejoin check", "new_cluster", plan.isNewCluster, "term", header.term, "last_index", self.LastIndex, "copied", isCopied)
+	var err error
 	switch {
 	case isDiskUsable:
-		return plan, m.disk.raiseTerm(header.term)
+		err = m.disk.raiseTerm(header.term)
+	case isCopied:
 	case header.memberID == 0:
-		return plan, m.disk.discard()
+		err = m.disk.discard()
 	default:
 		plan.hasEmptyLog = true
-		return plan, m.disk.replaceWithEmptyLog(header)
+		err = m.disk.replaceWithEmptyLog(header)
 	}
+	if m.pair.value = m.disk.readPairConfirmation(); err == nil && !plan.hasEmptyLog && next.pairConfirmation != (entryID{}) {
+		err = m.storePairLocked(next.pairConfirmation) // The other voter may restart next.
+	}
+	return plan, err
 }
 
 // collectReports queries all other members at once. It does not wait for the rest once a leader and enough
@@ -218,12 +243,8 @@ func callOthers[Request, Response any](ctx context.Context, m *member, procedure
 func (m *member) requestBarrier(ctx context.Context, leader string, others []report) (*barrierResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout+reportTimeout)
 	defer cancel()
-	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join && m.disk.isEmpty()}
-	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
-		// A handover drops the writes in flight, and a starting member would repeat its first one only after 7 s.
-		if r.IsCaughtUp && r.Name != leader {
-			request.Successors = append(request.Successors, r.Name)
-		}
+	request := &barrierRequest{
+		Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join && m.disk.isEmpty(), Successors: listSuccessors(m.name, leader, others),
 	}
 	return barrierProcedure.Call(ctx, m.rpc, m.config.Members[leader], request)
 }
@@ -242,7 +263,7 @@ func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServe
 		}
 		if server.Leader() != 0 {
 			cancel()
-		} else if listeningCount > len(m.config.Members)/2 {
+		} else if listeningCount > len(mapVoterIDs(server.Cluster().Members()))/2 {
 			id := uint64(server.MemberID())
 			_ = server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // A candidate ignores it.
 		}
@@ -252,6 +273,17 @@ func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServe
 
 // getReport answers another member that is in the rejoin check.
 func (m *member) getReport() (*report, error) {
+	m.pair.mutex.Lock()
+	defer m.pair.mutex.Unlock()
+	r, err := m.buildReport()
+	if err != nil || !r.IsListening || r.CommitIndex == 0 { // The membership is that of the disk, or unknown.
+		return r, err
+	}
+	r.PairConfirmation = entryID{}
+	return r, m.addPairLocked(r)
+}
+
+func (m *member) buildReport() (*report, error) {
 	rejoinReport := m.rejoinReport.Load()
 	if rejoinReport == nil {
 		return nil, errors.New("the member is inspecting its disk")
@@ -261,8 +293,13 @@ func (m *member) getReport() (*report, error) {
 		server := running.etcd.Server
 		r.IsListening, r.IsLeader = true, server.Leader() == server.MemberID()
 		r.ClusterID, r.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
-		if applied := (report{Name: r.Name, LastTerm: server.Term(), LastIndex: server.AppliedIndex()}); compareLogs(applied, r) >= 0 {
-			r.LastTerm, r.LastIndex, r.Voters = applied.LastTerm, applied.LastIndex, mapVoterIDs(server.Cluster().Members())
+		r.FreeTerm = getFreeTerm(running.raftNode.Status().HardState)
+		applied := entryID{Term: server.Term(), Index: server.AppliedIndex()}
+		if !applied.isOlderThan(r.getLastEntry()) {
+			r.LastTerm, r.LastIndex = applied.Term, applied.Index
+		}
+		if members := server.Cluster().Members(); applied.Index >= r.CommitIndex {
+			r.CommitIndex, r.Voters, r.HasLearners = applied.Index, mapVoterIDs(members), hasLearners(members)
 		}
 		// The marks are read after the voters, because a mark precedes its removal.
 		select {

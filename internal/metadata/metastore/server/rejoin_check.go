@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The rejoin check decides when a member may start etcd. Raft assumes that a disk never loses what was synced, and a
@@ -20,7 +22,8 @@ import (
 //     again, so of two that each selected itself as the next, one reads the other's report.
 //
 // Invariant: no committed entry is lost while the disks that have lost data, and have not caught up since, are fewer
-// than half of the smallest number of voters that the cluster has had: old disks store that membership. With a majority empty or damaged, no member passes the check.
+// than half of the smallest number of voters that the cluster has had: old disks store that membership. A pair of voters
+// (voter_pair.go) may lose one. With a majority empty or damaged, no member passes the check.
 
 // initialTerm is the term of the entries that create a cluster. The first leader has a greater one.
 const initialTerm = 1
@@ -47,6 +50,23 @@ type report struct {
 	Evicted []string
 	// Origin is the configured source of a new cluster, or empty.
 	Origin string
+
+	// Release 0.2.0 reports none of the fields below. CommitIndex is the entry after which Voters and HasLearners hold.
+	CommitIndex uint64
+	HasLearners bool
+	// PairConfirmation is the write that has confirmed the two Voters, if any.
+	PairConfirmation entryID
+	// FreeTerm is the lowest term from which on the member has not voted, and so has not led.
+	FreeTerm uint64
+	// RunID changes at each entry into the rejoin check.
+	RunID uint64
+}
+
+func getFreeTerm(state *raftpb.HardState) uint64 {
+	if state.GetVote() != 0 {
+		return state.GetTerm() + 1
+	}
+	return state.GetTerm()
 }
 
 // compareLogs orders members as Raft orders logs, and by name if those are equal.
@@ -76,6 +96,10 @@ type decision struct {
 	// logHeader is set after a comparison. isDiskObsolete is true if the member's disk is not that of a voter with its member ID.
 	logHeader
 	isDiskObsolete bool
+	// copySource, if it has a name, supplies the database of a member whose own disk is not used.
+	copySource report
+	// pairConfirmation is the one on which a comparison relied.
+	pairConfirmation entryID
 }
 
 func waitBecause(format string, arguments ...any) decision {
@@ -92,7 +116,14 @@ func decideRejoinAction(self report, others []report, configured []string) decis
 		if self.ClusterID != 0 && self.ClusterID != leader.ClusterID {
 			return waitBecause("this disk is from cluster %x, but %s leads cluster %x: empty the wrong data directory", self.ClusterID, leader.Name, leader.ClusterID)
 		}
-		return decision{action: actionRequestBarrier, leader: leader.Name}
+		if len(leader.Voters) == pairSize && leader.Voters[self.Name] != 0 {
+			return waitBecause("%s has not noticed yet that it has lost its quorum", leader.Name)
+		}
+		next := decision{action: actionRequestBarrier, leader: leader.Name}
+		if leader.CommitIndex > 0 && mayEvictedMemberRun(all, leader.Voters, configured) {
+			next.copySource = leader
+		}
+		return next
 	}
 
 	if all[0].LastTerm > initialTerm {
@@ -113,6 +144,26 @@ func listMissing(names []string, reports []report) []string {
 	})
 }
 
+// mayEvictedMemberRun reports whether a member that is no voter may still run with an earlier membership. With the vote of an empty or
+// old disk, it could then have a majority of that.
+func mayEvictedMemberRun(all []report, voterIDs map[string]uint64, configured []string) bool {
+	return slices.ContainsFunc(configured, func(name string) bool {
+		return voterIDs[name] == 0 && !slices.ContainsFunc(all, func(r report) bool { return r.Name == name && !r.IsRunning })
+	})
+}
+
+// listSuccessors returns the members that could lead after a barrier for the named one, best first.
+func listSuccessors(name, leader string, others []report) (successors []string) {
+	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
+		// A handover drops the writes in flight, and a starting member would repeat its first one only after 7 s.
+		// The second condition is invariant 2 of a pair.
+		if r.IsCaughtUp && r.Name != leader && (len(r.Voters) != pairSize || r.Voters[name] != 0) {
+			successors = append(successors, r.Name)
+		}
+	}
+	return successors
+}
+
 func waitForMissing(names []string) decision {
 	return waitBecause("there is no leader, and the members %v are unreachable or not in --members", names)
 }
@@ -129,8 +180,26 @@ func decideByComparison(self report, all []report, configured []string) decision
 			voterIDs[name] = 0
 		}
 	}
-	if missing := listMissing(slices.AppendSeq(slices.Collect(maps.Keys(voterIDs)), maps.Keys(all[0].Voters)), all); len(missing) > 0 {
+	// Two voters have no margin for a difference of one member, so they need the latest membership that anyone knows.
+	latest, confirmation := findLatestMembership(all)
+	if len(latest.Voters) == pairSize || len(voterIDs) == pairSize && len(latest.Voters) > 0 {
+		voterIDs, candidate = latest.Voters, report{ClusterID: latest.ClusterID}
+		if index := slices.IndexFunc(all, func(r report) bool { return r.MemberID != 0 && voterIDs[r.Name] == r.MemberID }); index >= 0 {
+			candidate = all[index]
+		}
+	}
+	isUnconfirmedPair := len(voterIDs) == pairSize && confirmation == entryID{}
+	required := slices.Collect(maps.Keys(voterIDs))
+	if isUnconfirmedPair {
+		required = append(required, configured...)
+	} else if len(voterIDs) != pairSize {
+		required = slices.AppendSeq(required, maps.Keys(all[0].Voters))
+	}
+	if missing := listMissing(required, all); len(missing) > 0 {
 		return waitForMissing(missing)
+	}
+	if reason := checkUnconfirmedPair(all, voterIDs, candidate); isUnconfirmedPair && reason != "" {
+		return waitBecause("%s", reason)
 	}
 	if _, isVoter := voterIDs[self.Name]; !isVoter {
 		return waitBecause("the voters %v have no leader", slices.Sorted(maps.Keys(voterIDs)))
@@ -151,7 +220,20 @@ func decideByComparison(self report, all []report, configured []string) decision
 
 	next := decideStartOrder(self.Name, voters)
 	next.logHeader = logHeader{clusterID: candidate.ClusterID, memberID: voterIDs[self.Name], term: all[0].LastTerm + 1}
-	next.isDiskObsolete = isDiskObsolete(self)
+	for _, r := range all { // A deposed leader's heartbeat has a commit index that this disk may lack, even if its term has no commit.
+		if r.ClusterID == candidate.ClusterID {
+			next.term = max(next.term, r.FreeTerm)
+		}
+	}
+	next.isDiskObsolete, next.pairConfirmation = isDiskObsolete(self), confirmation
+	isOutdated := next.isDiskObsolete || self.getLastEntry().isOlderThan(confirmation) ||
+		self.getLastEntry().isOlderThan(candidate.getLastEntry()) && self.CommitIndex < candidate.CommitIndex && !maps.Equal(self.Voters, candidate.Voters)
+	if next.action == actionStart && isOutdated && candidate.CommitIndex > 0 && mayEvictedMemberRun(all, voterIDs, configured) {
+		if !candidate.IsListening {
+			return waitBecause("%s starts first", candidate.Name)
+		}
+		next.isDiskObsolete, next.copySource = true, candidate
+	}
 	return next
 }
 

@@ -51,7 +51,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 		clientTLS: n.Credentials.ClientTLSConfig(),
 		logger:    n.Logger,
 
-		evictionDelay: clusterview.ReplacementDelay,
+		evictionDelay: defaultEvictionDelay,
 	}
 	var clientError, peerError, originError, tlsError error
 	m.clientURL, clientError = buildAdvertisedURL(config.ClientAdvertise, config.ClientListen, n.Host)
@@ -66,6 +66,9 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	hashProcedure.Handle(n.Mux, m.getHash)
 	summaryProcedure.Handle(n.Mux, m.readSummary)
 	rpc.HandleStream(n.Mux, metastore.PollStream, func(connection net.Conn) { metastore.ServePolls(connection, m.readState) })
+	rpc.HandleStream(n.Mux, copyStream, func(connection net.Conn) {
+		m.logger.Info("sent the database to a rejoining member", "error", m.sendDatabase(connection))
+	})
 	m.registerMetrics(n.Metrics)
 	n.SetReadinessCheck(func() error {
 		if running := m.running.Load(); running == nil || !running.isServing.Load() {

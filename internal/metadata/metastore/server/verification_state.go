@@ -59,6 +59,10 @@ func (c *comparison) addAnswer(other verificationState, hash uint32) verdict {
 	} else {
 		c.independentHashes = append(c.independentHashes, hash)
 	}
+	// A pair has no third hash. A serving member has had its keys confirmed, and has checked each against a checksum since.
+	if c.voterCount == pairSize && other.IsVerified && !c.self.IsVerified && hash != c.ownHash {
+		return verdictDamaged
+	}
 	// If every voter has the same data, no better copy exists.
 	if all := slices.Concat(c.independentHashes, c.dependentHashes, []uint32{c.ownHash}); len(all) >= c.voterCount && len(slices.Compact(all)) == 1 {
 		return verdictIntact
