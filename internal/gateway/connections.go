@@ -64,9 +64,8 @@ func newConnectionTracker(limit int, isStale func(now, startedAt time.Duration) 
 	return t
 }
 
-// trackConnection is the ConnState hook of a server on a timeoutListener.
+// trackConnection is the ConnState hook of a server on a timeoutListener. connection is the layer below TLS, whose Close cannot block.
 func (t *connectionTracker) trackConnection(connection net.Conn, state http.ConnState) {
-	connection = unwrapTLS(connection) // The alert that TLS would send on Close can block the accept loop.
 	if timed, isTimed := connection.(*timeoutConnection); isTimed {
 		timed.isActive.Store(state == http.StateActive || state == http.StateHijacked)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/gateway/directhttp"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 )
@@ -52,14 +53,14 @@ func (s *Server) serveRequest(w http.ResponseWriter, r *http.Request) {
 }
 
 // shutDown completes the drain, and gives the requests in flight Config.DrainTimeout. REQUIRES: stoppingSince is set.
-func (s *Server) shutDown(ctx context.Context, httpServer *http.Server) error {
+func (s *Server) shutDown(ctx context.Context, apiServer *directhttp.Server) error {
 	for s.config.DrainDelay > 0 && !s.drain.hasLasted(s.config.DrainDelay+connectionCloseTime) {
 		time.Sleep(readinessInterval)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.DrainTimeout)
 	defer cancel()
-	if httpServer.Shutdown(ctx) != nil {
-		return httpServer.Close()
+	if apiServer.Shutdown(ctx) != nil {
+		return apiServer.Close()
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -34,11 +33,4 @@ func (c *timeoutConnection) Read(buffer []byte) (int, error) {
 		_ = c.Close()
 	}
 	return count, err
-}
-
-func unwrapTLS(connection net.Conn) net.Conn {
-	if secure, isTLS := connection.(*tls.Conn); isTLS {
-		return secure.NetConn()
-	}
-	return connection
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/adminapi"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/gateway/directhttp"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
@@ -141,7 +142,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s.queryReadiness = auth.SharedCall{Run: s.checkQueryPath, MinInterval: readinessInterval}
 	s.pauses.heartbeatAt.Store(int64(clock.GetUptime()))
 	s.ingestAPI = ingestapi.New(n, config.Ingest, s.mux, ingestapi.Dependencies{
-		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale,
+		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale, MaxConnections: s.connections.limit,
 		Views: s.Views, Partitions: s.Metastore.PartitionStore, Queue: s.Queue, Objects: s.Objects,
 	})
 	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
@@ -226,13 +227,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 
 	serveErr := make(chan error, 1)
-	go func() {
-		if httpServer.TLSConfig != nil {
-			serveErr <- httpServer.ServeTLS(timeoutListener{listener}, "", "")
-		} else {
-			serveErr <- httpServer.Serve(timeoutListener{listener})
-		}
-	}()
+	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath)
+	go func() { serveErr <- apiServer.Serve(timeoutListener{listener}) }()
 	s.node.Logger.Info("serving the public API", "address", listener.Addr().String(), "tls", s.config.TLSCertFile != "")
 	select {
 	case err := <-serveErr:
@@ -243,7 +239,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.drain.stoppingSince.Store(int64(clock.GetUptime()))
 	// Other gateways move their leases to new owners once their views have the mark. Without the metastore, timeouts trigger that.
 	loops.Go(func() { _ = registration.MarkStopping(loopCtx) })
-	return s.shutDown(loopCtx, httpServer)
+	return s.shutDown(loopCtx, apiServer)
 }
 
 func (s *Server) newHTTPServer() (*http.Server, error) {
@@ -261,9 +257,7 @@ func (s *Server) newHTTPServer() (*http.Server, error) {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
 		ConnState:         s.connections.trackConnection,
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return httpapi.WithSocket(ctx, unwrapTLS(connection))
-		},
+		ConnContext:       httpapi.WithConnection,
 	}
 	if cmp.Or(s.config.TLSCertFile, s.config.TLSKeyFile) == "" {
 		return httpServer, nil

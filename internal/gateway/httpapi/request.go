@@ -16,8 +16,8 @@ const (
 	ReadTimeout = 2 * time.Minute
 	// maxJSONRequestBytes limits the body of every request other than ingest.
 	maxJSONRequestBytes = 1 << 20
-	// discardTimeout and maxDiscardBytes bound the reading of a refused request's body.
-	discardTimeout  = 5 * time.Second
+	// DiscardTimeout and maxDiscardBytes bound the reading of a refused request's body.
+	DiscardTimeout  = 5 * time.Second
 	maxDiscardBytes = 64 << 20
 
 	discardBufferBytes = 64 << 10
@@ -61,29 +61,43 @@ func NewReadError(err error) *apierror.Error {
 // DiscardBody reads the rest of a refused HTTP/1 request. If the server closed the connection instead, a client that is still
 // sending would receive a connection reset and not the reply.
 func DiscardBody(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoMajor != 1 || r.ContentLength == 0 {
-		return
+	if r.ProtoMajor == 1 {
+		DiscardBodyWithin(w, r, DiscardTimeout)
 	}
-	if len(r.Header["Expect"]) > 0 {
-		w.Header().Set("Connection", "close") // A read could send 100 Continue, so it is left to DiscardBodyAfterReply.
-	} else if r.ContentLength <= maxDiscardBytes {
-		readRemainingBody(w, r)
+}
+
+// DiscardBodyWithin is DiscardBody for any version of HTTP. It returns the number of bytes that it has read.
+func DiscardBodyWithin(w http.ResponseWriter, r *http.Request, timeout time.Duration) int64 {
+	switch {
+	case r.ContentLength == 0:
+	case len(r.Header["Expect"]) > 0:
+		if r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close") // A read could send 100 Continue, so it is left to DiscardBodyAfterReply.
+		}
+	case r.ContentLength <= maxDiscardBytes:
+		return readRemainingBody(w, r, timeout)
 	}
+	return 0
 }
 
 // DiscardBodyAfterReply is DiscardBody for a request with Expect, whose client either waits for the reply or is already sending.
 func DiscardBodyAfterReply(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 && len(r.Header["Expect"]) > 0 && isLastReply(w) && http.NewResponseController(w).Flush() == nil {
-		readRemainingBody(w, r)
+		readRemainingBody(w, r, DiscardTimeout)
 	}
 }
 
 func isLastReply(w http.ResponseWriter) bool { return len(w.Header()["Connection"]) > 0 }
 
-func readRemainingBody(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout))
+func readRemainingBody(w http.ResponseWriter, r *http.Request, timeout time.Duration) (byteCount int64) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout))
 	// Under overload most requests end here. io.Discard's own buffer would take a system call for every 8 KiB.
 	buffer := body.GetBuffer(discardBufferBytes)
 	defer buffer.Release()
-	_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, http.MaxBytesReader(w, r.Body, maxDiscardBytes), buffer.Bytes[:discardBufferBytes])
+	for err := error(nil); err == nil && byteCount <= maxDiscardBytes; {
+		var count int
+		count, err = r.Body.Read(buffer.Bytes[:discardBufferBytes])
+		byteCount += int64(count)
+	}
+	return byteCount
 }

@@ -1,29 +1,20 @@
 package httpapi
 
 import (
-	"context"
 	"io"
-	"net"
 	"net/http"
 )
-
-type socketKey struct{}
 
 type tcpSocket interface {
 	io.Closer
 	SetLinger(seconds int) error
 }
 
-// WithSocket returns the context for the requests of a connection. socket is the layer below any TLS.
-func WithSocket(ctx context.Context, socket net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, socket)
-}
-
 // StreamReply calls writeBody, which writes a body of unknown length. If that fails, it aborts the handler so that the client sees a broken transfer.
 func StreamReply(r *http.Request, writeBody func() error) {
 	// An HTTP/1.0 body has no final chunk to omit: an orderly close is its regular end. Without a linger time, every close is a
 	// reset, including the kernel's when the process dies.
-	socket, isTCP := r.Context().Value(socketKey{}).(tcpSocket)
+	socket, isTCP := GetConnection(r).socket.(tcpSocket)
 	needsReset := isTCP && !r.ProtoAtLeast(1, 1)
 	if needsReset {
 		_ = socket.SetLinger(0) // It fails only if the socket is closed.

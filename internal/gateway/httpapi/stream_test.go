@@ -23,7 +23,7 @@ func TestStreamedReplyOverHTTP10EndsCleanlyOnlyIfComplete(t *testing.T) {
 				return err
 			})
 		}))
-		server.Config.ConnContext = WithSocket
+		server.Config.ConnContext = WithConnection
 		server.Start()
 		t.Cleanup(server.Close)
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,8 @@ type Dependencies struct {
 	Queue         queue.Client
 	// Objects is nil if the bulk path is off.
 	Objects *objstore.Store
+	// MaxConnections is the limit of client connections.
+	MaxConnections int
 	// IsStale reports whether a request that began at uptime startedAt may have waited through a pause of the process.
 	IsStale func(now, startedAt time.Duration) bool
 }
@@ -107,6 +110,7 @@ type API struct {
 	tenants          *metering.Table[tenantState]
 	inflightRequests inflight.Tracker
 	claims           claimshare.Ledger
+	refusals         refusalPacers
 	appender         *hedge.Appender
 	bulk             bulkPath
 }
@@ -132,6 +136,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		LargeDecodeSlots:    fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
 		OversizedDecodeSlot: fairqueue.NewScheduler(1),
 	}
+	a.refusals = newRefusalPacers(slotCount, a.MaxConnections)
 	a.tenants, a.metrics = metering.NewTable(a.newTenantState), a.registerMetrics()
 	a.initializeBulkPath()
 	a.registerRoutes()
@@ -148,6 +153,12 @@ func (a *API) Run(ctx context.Context) {
 	syncer := claimshare.Syncer{Ledger: &a.claims, Views: a.Views, Queue: a.Queue, RPC: a.node.RPC, GatewayRole: a.node.Role}
 	loops.Go(func() { syncer.Run(ctx) })
 	loops.Wait()
+}
+
+// IsIngestPath reports whether a POST or PUT to path carries events.
+func IsIngestPath(path string) bool {
+	return strings.HasPrefix(path, "/v1/ingest/") || path == "/v1/logs" || path == "/v1/traces" || path == "/loki/api/v1/push" ||
+		strings.HasPrefix(path, elasticsearchPrefix) && strings.HasSuffix(path, "/_bulk")
 }
 
 func (a *API) registerRoutes() {

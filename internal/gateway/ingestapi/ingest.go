@@ -97,6 +97,7 @@ type ingestRequest struct {
 	// firstAttemptTime is from parseFirstAttempt.
 	firstAttemptTime int64
 	format           bodyFormat
+	wireBytes        int
 	memory           body.Reservation
 	permit           overload.Request
 	claims           claimshare.Reservation
@@ -109,6 +110,8 @@ type ingestRequest struct {
 	// uploadWait is the time on the bulk path, before which permit is released.
 	uploadWait       time.Duration
 	isPermitReleased bool
+	// stageEnds are uptimes.
+	stageEnds [stageCount]time.Duration
 	ingestOutcome
 }
 
@@ -126,6 +129,8 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 			request.state.AcceptedEvents.Add(int64(request.eventCount))
 			request.state.AcceptedBytes.Add(int64(request.decodedBytes))
 			accepted.observe(request.ingestOutcome)
+			a.metrics.stages.addRequest(&request)
+			httpapi.GetConnection(r).RecordAcceptance(request.owner.ID)
 			request.reportDeduplication(w)
 			adapter.writeSuccess(w, r, request.ingestOutcome)
 			route.Observe(request.startedAt, nil)
@@ -139,7 +144,11 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 		if errors.Is(err, errPaused) {
 			w.Header().Set("Connection", "close")
 		}
-		httpapi.DiscardBody(w, r)
+		if request.state != nil && failure.Class == apierror.Throttled {
+			a.paceRefusal(w, r, &request)
+		} else {
+			httpapi.DiscardBody(w, r)
+		}
 		adapter.writeFailure(w, r, failure)
 	})
 }
@@ -163,14 +172,18 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 	if err != nil {
 		return a.classifyBodyError(request, err)
 	}
+	request.wireBytes = len(wire.Bytes)
+	request.endStage(stageBody)
 	if err := a.admitBody(r.Context(), request, wire.Bytes); err != nil {
 		wire.Release()
 		return err
 	}
+	request.endStage(stageAdmission)
 	defer func() { a.finishAdmitted(request, err == nil) }()
 	request.claims = a.claims.NewReservation(request.owner, &request.state.claims)
 	defer request.claims.Release()
 	record, err := a.buildRecord(r.Context(), request, wire.Bytes)
+	request.endStage(stageDecode)
 	request.memory.Shrink(cap(wire.Bytes))
 	wire.Release()
 	if err != nil {
@@ -191,6 +204,7 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 	if refusal := request.state.account.Charge(cost); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
 	}
+	request.endStage(stageQuota)
 	if request.eventCount == 0 {
 		return nil
 	}
@@ -326,7 +340,7 @@ func (a *API) classifyIngestError(r *http.Request, err error) *apierror.Error {
 func (r *ingestRequest) countFailure(failure *apierror.Error) {
 	switch state := r.state; failure.Class.HTTPStatus() {
 	case http.StatusTooManyRequests:
-		state.CountAndDelayThrottle(failure)
+		state.CountThrottle(failure)
 	case http.StatusServiceUnavailable:
 		state.UnavailableRequests.Add(1)
 	default:

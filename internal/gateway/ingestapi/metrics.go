@@ -1,15 +1,20 @@
 package ingestapi
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 )
 
 type metrics struct {
-	events, bytes    *prometheus.CounterVec
-	overflowRequests prometheus.Counter
+	events, bytes                     *prometheus.CounterVec
+	overflowRequests, delayedRefusals prometheus.Counter
+	stages                            stageTimes
 }
 
 func (a *API) registerMetrics() *metrics {
@@ -36,12 +41,45 @@ func (a *API) registerMetrics() *metrics {
 	exportGauge("overload_delay_seconds", "Queueing delay of admitted requests.", func() float64 { return getState().Delay.Seconds() })
 	exportGauge("overload_waiting_requests", "Requests that wait for admission.", func() float64 { return float64(getState().WaitingCount) })
 	exportGauge("overload_fair_share_bytes_per_second", "What a waiting tenant of weight 1 gets; 0 if none waits.", func() float64 { return getState().FairShare })
-	return &metrics{
+	m := &metrics{
 		events:           factory.NewCounterVec(describe("accepted_events_total", "Acknowledged events, retries included."), []string{"protocol"}),
 		bytes:            factory.NewCounterVec(describe("accepted_bytes_total", "Decoded bytes of acknowledged requests."), []string{"protocol"}),
+		delayedRefusals:  factory.NewCounter(describe("delayed_refusals_total", "Ingest replies with status 429 that waited, because refusals took their share of the CPU.")),
 		overflowRequests: factory.NewCounter(describe("overflow_requests_total", "Acknowledged requests that were routed to overflow partitions.")),
 	}
+	for stage, name := range stageNames {
+		options := describe("ingest_stage_seconds_total", "Time that acknowledged ingest requests spent in each stage.")
+		options.ConstLabels = prometheus.Labels{"stage": name}
+		factory.NewCounterFunc(options, func() float64 { return time.Duration(m.stages[stage].Load()).Seconds() })
+	}
+	return m
 }
+
+// The stages of an ingest request, in order. Decode includes the wait for a large decode slot, and append the upload of the bulk path.
+const (
+	stageBody = iota
+	stageAdmission
+	stageDecode
+	stageQuota
+	stageAppend
+	stageCount
+)
+
+var stageNames = [stageCount]string{"body", "admission", "decode", "quota", "append"}
+
+// stageTimes holds nanoseconds by stage.
+type stageTimes [stageCount]atomic.Int64
+
+func (t *stageTimes) addRequest(request *ingestRequest) {
+	start := request.startedAt
+	request.endStage(stageAppend)
+	for stage, end := range request.stageEnds {
+		t[stage].Add(int64(end - start))
+		start = end
+	}
+}
+
+func (r *ingestRequest) endStage(stage int) { r.stageEnds[stage] = clock.GetUptime() }
 
 type ingestMetrics struct {
 	events, bytes prometheus.Counter

@@ -28,7 +28,8 @@ const (
 	// request makes a client open another connection, which costs about as much as serving it.
 	minQueueFactor = 4
 	// CreditBytes is [overload.Config.Credit].
-	CreditBytes = 16 << 20
+	CreditBytes  = 16 << 20
+	usageHistory = 10 * time.Second
 	// MaxAdmissionWait bounds a request's wait for the overload limit, and again for a large decode slot.
 	MaxAdmissionWait = 2 * time.Second
 )
@@ -39,7 +40,7 @@ var errIngestStalled = apierror.New(apierror.Unavailable, "queue_unavailable",
 func newIngestLimiter(decodeSlotCount int, memoryBytes int64) *overload.Limiter {
 	config := overload.Config{
 		MinLimit: float64(min(decodeSlotCount*minLimitBytesPerSlot, maxMinLimitBytes)), MaxLimit: float64(memoryBytes),
-		SlotCount: decodeSlotCount, Credit: CreditBytes, TargetDelay: targetQueueingDelay, MaxWait: MaxAdmissionWait,
+		SlotCount: decodeSlotCount, Credit: CreditBytes, History: usageHistory, TargetDelay: targetQueueingDelay, MaxWait: MaxAdmissionWait,
 	}
 	config.MinQueueCost = minQueueFactor * config.MinLimit
 	if failpoint.IsSet("disable/overload-control") {

@@ -27,14 +27,11 @@ const (
 	codeRequestRateExceeded  = "request_rate_exceeded"
 )
 
-// A tenant's refusals beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
-// Retry-After, which would otherwise use all the CPU that it can get for being refused.
-//
-// A fair-share refusal counts less, because clients that obey Retry-After get thousands of them in an overload. Each delayed one makes
-// such a client open another connection, which costs the saturated gateway more than the refusal.
+// A tenant's refused queries beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
+// Retry-After, whose requests would otherwise load the query workers that refuse them.
 const (
-	refusalsPerSecond, fairShareRefusalsPerSecond = 200, 2000
-	maxRefusalDelay                               = 800 * time.Millisecond
+	refusalsPerSecond = 200
+	maxRefusalDelay   = 800 * time.Millisecond
 )
 
 // FairShareCode is the error code of a request beyond its tenant's share of a gateway.
@@ -67,7 +64,7 @@ func NewMeters(registry prometheus.Registerer) *Table[Meter] {
 		return &Meter{
 			tenantID:         owner.ID,
 			controlLimiter:   rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
-			refusalLimiter:   rate.NewLimiter(fairShareRefusalsPerSecond, fairShareRefusalsPerSecond),
+			refusalLimiter:   rate.NewLimiter(refusalsPerSecond, refusalsPerSecond),
 			listingLimiter:   rate.NewLimiter(listingBytesPerSecond, listingBurstBytes),
 			listingSemaphore: semaphore.NewWeighted(1),
 			throttleMetric:   throttleMetric,
@@ -87,27 +84,28 @@ func (m *Meter) AdmitControlRequest() error {
 		"tenant %q exceeds %d requests per second for dashboards and usage", m.tenantID, controlRequestsPerSecond)
 }
 
-// CountAndDelayThrottle counts a 429, and returns when it may be sent.
-func (m *Meter) CountAndDelayThrottle(failure *apierror.Error) {
+// CountThrottle counts a 429.
+func (m *Meter) CountThrottle(failure *apierror.Error) {
 	m.throttleMetric.WithLabelValues(failure.Code).Inc()
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.throttles[failure.Code]++
-	m.mutex.Unlock()
+}
+
+// CountAndDelayThrottle counts a 429 other than one for ingest, and returns when it may be sent.
+func (m *Meter) CountAndDelayThrottle(failure *apierror.Error) {
+	m.CountThrottle(failure)
 	if !failpoint.IsSet("disable/refusal-delay") {
-		time.Sleep(m.reserveRefusal(time.Now(), failure.Code))
+		time.Sleep(m.reserveRefusal(time.Now()))
 	}
 }
 
 // reserveRefusal returns how long a refusal at now must be delayed.
-func (m *Meter) reserveRefusal(now time.Time, code string) time.Duration {
-	tokenCount := fairShareRefusalsPerSecond / refusalsPerSecond
-	if code == FairShareCode {
-		tokenCount = 1
-	}
-	if m.refusalLimiter.TokensAt(now) < float64(tokenCount)-fairShareRefusalsPerSecond*maxRefusalDelay.Seconds() {
+func (m *Meter) reserveRefusal(now time.Time) time.Duration {
+	if m.refusalLimiter.TokensAt(now) < 1-refusalsPerSecond*maxRefusalDelay.Seconds() {
 		return maxRefusalDelay/2 + rand.N(maxRefusalDelay/2) // With equal delays, the retries would arrive in bursts.
 	}
-	return min(m.refusalLimiter.ReserveN(now, tokenCount).DelayFrom(now), maxRefusalDelay)
+	return min(m.refusalLimiter.ReserveN(now, 1).DelayFrom(now), maxRefusalDelay)
 }
 
 // CountDeduplication counts an accepted request.

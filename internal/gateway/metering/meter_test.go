@@ -9,16 +9,14 @@ import (
 )
 
 func TestRefusalsBeyondTheRateAreDelayed(t *testing.T) {
-	for code, allowedCount := range map[string]int{"event_rate_exceeded": refusalsPerSecond, FairShareCode: fairShareRefusalsPerSecond} {
-		meter, now := &Meter{refusalLimiter: rate.NewLimiter(fairShareRefusalsPerSecond, fairShareRefusalsPerSecond)}, time.Now()
-		for range allowedCount {
-			require.Zero(t, meter.reserveRefusal(now, code), code)
-		}
-		for range 10 * allowedCount {
-			delay := meter.reserveRefusal(now, code)
-			require.Positive(t, delay, code)
-			require.LessOrEqual(t, delay, maxRefusalDelay, code)
-		}
-		require.Zero(t, meter.reserveRefusal(now.Add(time.Second), code), code)
+	meter, now := &Meter{refusalLimiter: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond)}, time.Now()
+	for range refusalsPerSecond {
+		require.Zero(t, meter.reserveRefusal(now))
 	}
+	for range 10 * refusalsPerSecond {
+		delay := meter.reserveRefusal(now)
+		require.Positive(t, delay)
+		require.LessOrEqual(t, delay, maxRefusalDelay)
+	}
+	require.Zero(t, meter.reserveRefusal(now.Add(time.Second)))
 }

@@ -19,6 +19,9 @@ type backlog struct {
 	retryAfter time.Duration
 	// preemptibleCount counts the tenant's requests in the stage preemptible.
 	preemptibleCount int
+	// recentCost is the cost of the tenant's submitted requests, decayed to submittedAt.
+	recentCost  float64
+	submittedAt time.Duration
 }
 
 type flow = fairqueue.Flow[backlog]

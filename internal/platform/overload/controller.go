@@ -35,6 +35,9 @@ type Config struct {
 	SlotCount int
 	// Credit is the cost, per unit of weight, by which a tenant may exceed its fair share before it waits like those that always do.
 	Credit float64
+	// History, unless it is 0, is the time constant of a tenant's recent cost, which counts against up to half of its credit. So an
+	// overload begins with the tenants in the order of their rates, and not in that of their first few requests.
+	History time.Duration
 	// TargetDelay is the queueing delay above which the limit falls.
 	TargetDelay time.Duration
 	// MinQueueCost may always wait, also after a stall has lowered the estimate of the throughput.
@@ -160,6 +163,9 @@ func (c *Controller) Submit(now time.Duration, r *Request) (decision Decision, r
 	}
 	r.flow, r.heldCost = c.queue.OpenFlow(now, r.Tenant, r.Weight), min(r.Cost, max(maxRequestShare*c.config.MinLimit, 1))
 	r.retryAfter = 0
+	if c.config.History > 0 {
+		c.chargeRecentCost(now, r)
+	}
 	// While a slot is free, every waiting tenant is beyond its limit, so a tenant within its own has more credit and would precede them.
 	if c.checkCapacity(r.flow) {
 		c.grantRequest(now, r)
@@ -171,6 +177,17 @@ func (c *Controller) Submit(now time.Duration, r *Request) (decision Decision, r
 	r.stage = waiting
 	c.enqueueRequest(r)
 	return Queued, 0
+}
+
+// chargeRecentCost lowers the credit of the tenant of r to what its recent cost leaves, and adds r to that cost.
+func (c *Controller) chargeRecentCost(now time.Duration, r *Request) {
+	f, state := r.flow, &r.flow.State
+	state.recentCost *= math.Exp(-float64(max(now-state.submittedAt, 0)) / float64(c.config.History))
+	if len(state.requests) == 0 {
+		maxCredit := max(c.config.Credit-state.recentCost/f.GetWeight(), c.config.Credit/2)
+		c.queue.ChargeCost(f, max(c.queue.GetCreditFraction(f)*c.config.Credit-maxCredit, 0)*f.GetWeight())
+	}
+	state.recentCost, state.submittedAt = state.recentCost+r.Cost, now
 }
 
 // Withdraw removes a queued request. It returns false, and does nothing, if the request has been granted or refused.

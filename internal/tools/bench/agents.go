@@ -18,7 +18,7 @@ const (
 	// and is dropped if it gets none in maxSenderWait.
 	BlockingAgents AgentModel = "blocking"
 	// UnboundedAgents send every request on time, on as many connections as that takes, so nothing slows them. A throttled request
-	// is dropped if one second of the tenant's traffic is already being retried.
+	// is dropped if one second of the tenant's traffic is already being retried, and one without a reply if that much is unfinished.
 	UnboundedAgents AgentModel = "unbounded"
 )
 
@@ -31,8 +31,8 @@ const (
 
 // agentState is the state of one tenant's clients. It is safe for concurrent use.
 type agentState struct {
-	// retryingCount counts the unfinished requests that have got a 429.
-	retryingCount atomic.Int64
+	// retryingCount counts the unfinished requests that have got a 429, and pendingCount all unfinished ones.
+	retryingCount, pendingCount atomic.Int64
 
 	mutex       sync.Mutex // guards the fields below
 	senders     *fairqueue.Scheduler
@@ -42,6 +42,11 @@ type agentState struct {
 // addRetry counts a request that got its first 429, and reports whether it may be retried.
 func (a *agentState) addRetry(model AgentModel, requestRate float64) bool {
 	return a.retryingCount.Add(1) <= max(int64(requestRate), minAgentRequests) || model != UnboundedAgents
+}
+
+// isBufferFull reports whether the tenant drops a request that got no reply.
+func (a *agentState) isBufferFull(model AgentModel, requestRate float64) bool {
+	return model == UnboundedAgents && a.pendingCount.Load() > max(int64(requestRate), minAgentRequests)
 }
 
 func (a *agentState) acquireSender(ctx context.Context, requestRate float64) (fairqueue.Slot, error) {

@@ -172,6 +172,8 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attem
 		}
 		defer sender.Release()
 	}
+	t.agents.pendingCount.Add(1)
+	defer t.agents.pendingCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	gateways := r.Gateways
@@ -220,7 +222,9 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attem
 			r.addViolation("tenant %s: valid request %d failed: %v", t.ID, request.Number, err)
 			break
 		}
-		isPossiblyStored = true
+		if isPossiblyStored = true; status == 0 && t.agents.isBufferFull(r.Agents, tenantRequestRate) {
+			break
+		}
 		if int(request.failureCount) >= len(r.Gateways) {
 			backoff.Wait(ctx)
 		}

@@ -27,7 +27,7 @@ const (
 	// maxUsualFreshness, in milliseconds, is that of a cluster without a backlog.
 	maxUsualFreshness = 5000
 	// openLoopConcurrency is never reached, because at its limit a load would delay every tenant for the sake of a slow one.
-	openLoopConcurrency = 1 << 16
+	openLoopConcurrency = 1 << 20
 	// The default number of dashboards is one per eventsPerDashboard of the peak, up to maxDashboards.
 	eventsPerDashboard, maxDashboards = 7500, 2000
 

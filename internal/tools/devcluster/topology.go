@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -126,9 +127,9 @@ func (p *planner) planProcess(r role, index int) *process {
 		if os.Getenv("ZORVANE_DRAIN_DELAY") == "" {
 			planned.addArguments("--drain-delay", "0s") // No load balancer has to detect the stop.
 		}
-		if os.Getenv("ZORVANE_DECODE_SLOTS") == "" && cpus.count == 0 {
+		if os.Getenv("ZORVANE_DECODE_SLOTS") == "" {
 			// A thread that waits for the kernel keeps its processor, so on a shared machine the other goroutines need spare ones.
-			planned.addArguments("--decode-slots", fmt.Sprint(processorCount*2/3))
+			planned.addArguments("--decode-slots", fmt.Sprint(cmp.Or(cpus.count, processorCount*2/3)))
 		}
 		planned.environment = append(planned.environment, "ZORVANE_ADMIN_TOKEN="+p.state.AdminToken)
 		p.access.GatewayURLs = append(p.access.GatewayURLs, planned.URL)

@@ -1,0 +1,55 @@
+package ingestapi
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/overload"
+)
+
+const (
+	// Refusals are answered late once they take these fractions of the CPU. On a connection that a proxy shares, that would also
+	// take the connection from other tenants, so the fraction covers four times the capacity (journal/refusals.md).
+	dedicatedRefusalShare, sharedRefusalShare = 0.05, 0.35
+	// These are the CPU times of receiving and refusing a request, and of each KiB of its body.
+	http1RefusalCost, http2RefusalCost = 18 * time.Microsecond, 50 * time.Microsecond
+	refusalCostPerKiB                  = 250 * time.Nanosecond
+	// MaxRefusalAge bounds the time from the header of a request to a 429 that is answered late. The shortest default timeout of
+	// an agent is the OpenTelemetry Collector's 5 s.
+	MaxRefusalAge = 3 * time.Second
+)
+
+// refusalPacers bound the work of refusing, by the kind of connection.
+type refusalPacers struct{ dedicated, shared *overload.Pacer }
+
+// newRefusalPacers leaves a quarter of maxConnections to requests that are not waiting for their refusal.
+func newRefusalPacers(slotCount, maxConnections int) refusalPacers {
+	return refusalPacers{
+		dedicated: overload.NewPacer(dedicatedRefusalShare*float64(slotCount), maxConnections*5/8),
+		shared:    overload.NewPacer(sharedRefusalShare*float64(slotCount), maxConnections/8),
+	}
+}
+
+// paceRefusal reads the rest of r, and returns when its 429 may be sent. An unread HTTP/2 body would use up the flow-control
+// window that the connection's other streams need.
+func (a *API) paceRefusal(w http.ResponseWriter, r *http.Request, request *ingestRequest) {
+	cost, timeout := http1RefusalCost, httpapi.DiscardTimeout
+	if r.ProtoMajor > 1 {
+		cost, timeout = http2RefusalCost, MaxRefusalAge
+	}
+	byteCount := max(httpapi.DiscardBodyWithin(w, r, timeout), int64(request.wireBytes))
+	cost += time.Duration(byteCount>>10)*refusalCostPerKiB + request.decodeTime
+	pacer := a.refusals.dedicated
+	if httpapi.GetConnection(r).RecordRefusal(request.owner.ID) {
+		pacer = a.refusals.shared
+	}
+	// With equal delays, the retries would arrive in bursts.
+	maxWait := MaxRefusalAge - rand.N(MaxRefusalAge/3) - (clock.GetUptime() - request.startedAt)
+	if !failpoint.IsSet("disable/refusal-delay") && pacer.WaitForTurn(request.owner.ID, cost, maxWait) {
+		a.metrics.delayedRefusals.Inc()
+	}
+}
