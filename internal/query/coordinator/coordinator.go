@@ -19,6 +19,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -43,7 +44,7 @@ const maxSnapshots = 3
 // Catalog lists the files of a snapshot.
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
-	ListReplacements(ctx context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error)
+	timeslice.Catalog
 	PinCommits(ctx context.Context, pin catalogclient.Pin)
 	ReportLostIndex(ctx context.Context, lost catalogclient.LostIndex) error
 	WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
@@ -58,7 +59,9 @@ type Dependencies struct {
 	Router  *routing.Router
 	// SendTask runs a task on another node.
 	SendTask func(context.Context, routing.Node, *worker.TaskRequest) (*worker.Result, error)
-	Metrics  prometheus.Registerer
+	// UsesCheckpoints reports whether the cluster's version has checkpoints of slices. Unless it is nil, the caller must call KeepCheckpoints.
+	UsesCheckpoints func() bool
+	Metrics         prometheus.Registerer
 }
 
 // Coordinator runs queries. It is safe for concurrent use.
@@ -67,7 +70,7 @@ type Coordinator struct {
 	tenants      tenantStates
 	running      runningQueries
 	history      queryHistory
-	recentPlans  *cache.Cache[plan.CacheKey, *recentPlan]
+	slices       *timeslice.Store
 	placements   placementCache
 	indexes      *indexsearch.Searcher
 	tails        sharedTails
@@ -80,11 +83,14 @@ func New(dependencies Dependencies) *Coordinator {
 		dependencies: dependencies,
 		running:      runningQueries{queries: map[tenant.Ref]map[*runningQuery]struct{}{}},
 		history:      newQueryHistory(),
-		recentPlans:  cache.New[plan.CacheKey, *recentPlan](recentPlanBytes),
-		placements:   newPlacementCache(),
-		indexes:      indexsearch.NewSearcher(dependencies.Worker.GetStore(), dependencies.Catalog.ReportLostIndex, dependencies.Metrics),
-		tails:        sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
-		metrics:      newMetrics(dependencies.Metrics),
+		slices: timeslice.NewStore(dependencies.Worker.GetSliceCapacity(), timeslice.Dependencies{
+			Worker: dependencies.Worker, Catalog: dependencies.Catalog, Objects: dependencies.Worker.GetStore(), UsesCheckpoints: dependencies.UsesCheckpoints,
+			EngineVersion: string(taskProcedure), Logger: dependencies.Worker.GetLogger(), Metrics: dependencies.Metrics,
+		}),
+		placements: newPlacementCache(),
+		indexes:    indexsearch.NewSearcher(dependencies.Worker.GetStore(), dependencies.Catalog.ReportLostIndex, dependencies.Metrics),
+		tails:      sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
+		metrics:    newMetrics(dependencies.Metrics),
 	}
 }
 
@@ -121,7 +127,7 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request, state *tenantState, progress *queryProgress) (response *queryclient.Response, err error) {
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text(), request.Class)
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text())
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	defer func() { progress.addCPUTime(query.TakeCPUTime()) }()
@@ -132,12 +138,15 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	if request.Query.DescribesColumns {
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
-	for snapshotCount, lowMemory, maySubstitute := 1, false, request.AfterSnapshot == 0; ; maySubstitute = false {
-		listing, err := c.listFiles(ctx, request, compiled)
+	for snapshotCount, slicedCount, lowMemory := 1, 0, false; ; {
+		run := execution{
+			coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lowMemory: lowMemory,
+			bypassesSlices: lowMemory || slicedCount == maxSlicedAttempts,
+		}
+		listing, err := run.listFirstStage(ctx)
 		if err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		if request.IsTail {
 			run.pinCommits(ctx, listing)
 			response, err = c.tails.executePoll(ctx, &run, listing)
@@ -149,8 +158,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 			response.Lag = listing.Lag
 		}
 		switch {
-		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:
-			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
+		case apierror.HasCode(err, timeslice.CodeSnapshotPassed):
+			// A fill or another client has advanced the slices of one stage.
+			slicedCount++
 		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, codeSnapshotCompacted)) && snapshotCount < maxSnapshots:
 			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
 			snapshotCount++

@@ -176,15 +176,12 @@ func TestRowGroupsOfOneFileAreScannedOnce(t *testing.T) {
 	require.JSONEq(t, "[[699999],[699998]]", string(response.Result.Rows))
 	require.EqualValues(t, 1, response.Stats.Scan.RowGroupsScanned)
 
-	// The second query of a sliding window caches its row groups. Later ones scan those that a bound cuts or that are new.
-	for index, start := range []int64{1, 2, 150_000, 150_001, 20_000, 250_000} {
+	// Each bound cuts a row group.
+	for _, start := range []int64{1, 2, 150_000, 150_001, 20_000, 250_000} {
 		request, end := newRequest(sumSQL), start+400_000
 		request.Query.Start, request.Query.End = &start, &end
 		response = runQuery(t, cluster, request)
 		require.JSONEq(t, fmt.Sprintf("[[400000,%d]]", (start+end-1)*200_000), string(response.Result.Rows))
-		if index >= 3 {
-			require.LessOrEqual(t, response.Stats.Scan.RowGroupsScanned, int64(2+index/5), "start is %d", start)
-		}
 	}
 }
 
@@ -201,10 +198,14 @@ func TestSlidingWindowReadsOnlyNewFiles(t *testing.T) {
 	storage.Commit(t, logs, generateEvents(4*tinyFile, tinyFile))
 	stats := queryWindow(10 * time.Second)
 	require.EqualValues(t, 1, stats.ObjectReads)
+
+	storage.Commit(t, logs, generateEvents(5*tinyFile, tinyFile))
+	stats = queryWindow(20 * time.Second)
+	require.EqualValues(t, tinyFile, stats.Scan.RowsScanned)
 	require.EqualValues(t, 3, stats.FilesCached)
 
 	storage.Commit(t, logs, generateEvents(2*tinyFile, 1))
-	require.EqualValues(t, 1, queryWindow(10*time.Second).Scan.RowsScanned, "a late event")
+	require.EqualValues(t, 1, queryWindow(20*time.Second).Scan.RowsScanned, "a late event")
 }
 
 func TestConcurrentPanelsShareOneRead(t *testing.T) {
@@ -230,7 +231,7 @@ func TestNewestFirstStopsEarly(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, mediumFile, mediumFile, mediumFile, mediumFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	explanation := string(runQuery(t, cluster, newRequest("EXPLAIN SELECT * FROM logs ORDER BY _time DESC LIMIT 10")).Result.Rows)
-	require.Contains(t, explanation, "5 in the table, 0 pruned by time, 4 skipped by LIMIT, 0 from the result cache, 1 opened")
+	require.Contains(t, explanation, "5 in the table, 0 pruned by time, 4 skipped by LIMIT, 1 opened")
 }
 
 func TestRecreatedTenantSeesNothingCached(t *testing.T) {

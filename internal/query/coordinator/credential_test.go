@@ -27,7 +27,7 @@ func TestOnlyNewerViewRejectsKey(t *testing.T) {
 		Keys:     []tenant.Key{{Tenant: owner.Ref(), Hash: knownHash}},
 	})
 	getView := func() *clusterview.View { return view }
-	coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
+	coordinator.Serve(t.Context(), n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
 	client := queryclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
 	runQuery := func(hash tenant.KeyHash, gatewayRevision int64) error {
 		request := newRequest(sumSQL)

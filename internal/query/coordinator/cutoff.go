@@ -24,7 +24,7 @@ const (
 
 // needsCutoff reports whether the query is a page of events from many more rows, of which each file, or each row group, would
 // otherwise render a full page. A computed key or a costly filter would be evaluated twice, which could double the cost.
-func (e *execution) needsCutoff(files []catalogclient.File, isRefresh bool) bool {
+func (e *execution) needsCutoff(files []catalogclient.File) bool {
 	p := e.plan
 	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
 		return false
@@ -41,9 +41,8 @@ func (e *execution) needsCutoff(files []catalogclient.File, isRefresh bool) bool
 	case pageRowCount >= minCutoffRowCount && rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount:
 		return true
 	}
-	// A few whole events of each row group touch most blocks of every column. A refresh does without a cutoff all the same, since
-	// that is part of the cache key and moves with new events.
-	return !isRefresh && sumSizes(files) >= minWholeEventScanBytes &&
+	// A few whole events of each row group touch most blocks of every column.
+	return sumSizes(files) >= minWholeEventScanBytes &&
 		slices.ContainsFunc(p.Outputs, func(output *plan.Expression) bool { return output.Operation == plan.Event })
 }
 
@@ -83,7 +82,7 @@ func (e *execution) findSortBound(ctx context.Context, request queryclient.Reque
 	if err != nil {
 		return nil, err
 	}
-	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, progress: e.progress, lowMemory: e.lowMemory}
+	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, progress: e.progress, lowMemory: e.lowMemory, bypassesSlices: true}
 	listing.Files = slices.Clone(listing.Files)
 	response, err := probe.execute(ctx, &listing)
 	if err != nil {

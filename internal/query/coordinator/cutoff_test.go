@@ -34,17 +34,20 @@ func TestCutoffDoesNotChangeLargePages(t *testing.T) {
 
 func TestCutoffDoesNotChangeSmallPagesOfWholeEvents(t *testing.T) {
 	t.Parallel()
-	storage, files := createStorage(t, largeFile, largeFile, tinyFile, largeFile, mediumFile)
+	storage, _ := createStorage(t, largeFile, largeFile, tinyFile, largeFile, mediumFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	for _, clauses := range []string{
 		"ORDER BY duration DESC LIMIT 10", "WHERE service IN ('service-1', 'service-2') ORDER BY duration LIMIT 3 OFFSET 7", "WHERE duration < 500 ORDER BY service LIMIT 100",
 	} {
-		// The second query is a refresh, which has no cutoff, so that the third finds its results cached.
 		request := newRequest("SELECT * FROM logs " + clauses)
-		first, second, third := runQuery(t, cluster, request), runQuery(t, cluster, request), runQuery(t, cluster, request)
-		require.Positive(t, first.Result.RowCount, clauses)
-		require.Equal(t, second.Result, first.Result, clauses)
-		require.Equal(t, 2*second.Stats.Scan.RowsScanned, first.Stats.Scan.RowsScanned, clauses)
-		require.EqualValues(t, len(files), third.Stats.FilesCached, clauses)
+		cut := runQuery(t, cluster, request)
+		// An expiry drops the first result, so the second query fills slices, which it does without a cutoff.
+		storage.ExpireFile(logs, storage.Commit(t, logs, generateEvents(0, 1)))
+		uncut, cached := runQuery(t, cluster, request), runQuery(t, cluster, request)
+		require.Positive(t, cut.Result.RowCount, clauses)
+		require.Equal(t, uncut.Result, cut.Result, clauses)
+		require.Equal(t, cached.Result, cut.Result, clauses)
+		require.Equal(t, 2*uncut.Stats.Scan.RowsScanned, cut.Stats.Scan.RowsScanned, clauses)
+		require.Zero(t, cached.Stats.FilesScanned, clauses)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -32,20 +33,17 @@ type execution struct {
 	request     *queryclient.Request
 	plan        *plan.Plan
 	tenant      *tenantState
-	// progress is nil for a background scan. scanProgress is set by trackFiles.
+	// scanProgress is set by trackFiles.
 	progress     *queryProgress
 	scanProgress *scanProgress
 	lowMemory    bool
-	// maySubstitute allows a refresh to read the inputs of a compaction instead of its outputs, which are then substitutedFiles.
-	maySubstitute    bool
-	substitutedFiles []catalogclient.File
+	// window is nil unless openWindow has found that the plan can have slices.
+	window         *timeslice.Window
+	bypassesSlices bool
 
 	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
 	id string
-	// planKey identifies the plan in recentPlans, without its time range or a cutoff.
-	planKey plan.CacheKey
-	// recent is nil if the query bypasses the result cache. isRepeated reports that an earlier query created it.
-	recent     *recentPlan
+	// isRepeated keeps each task on the worker of its files, so that the panels of a dashboard share their reads.
 	isRepeated bool
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
@@ -69,22 +67,32 @@ type taskOutcome struct {
 }
 
 func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
-	e.id = rand.Text()
-	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id, e.request.Class)
-	defer e.query.Close()
+	defer e.openQuery()()
 	defer e.query.RecoverPanic(&err)
-	defer func() { e.progress.addCPUTime(e.query.TakeCPUTime()) }()
-	e.thread = e.query.NewThread()
 	if e.hasStages() {
 		return e.executeStages(ctx, listing)
 	}
 	return e.scanWithWarnings(ctx, listing)
 }
 
+// openQuery sets e.id, e.query and e.thread.
+func (e *execution) openQuery() (closeQuery func()) {
+	e.id = rand.Text()
+	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
+	e.thread = e.query.NewThread()
+	return func() {
+		e.progress.addCPUTime(e.query.TakeCPUTime())
+		e.query.Close()
+	}
+}
+
 func (e *execution) hasStages() bool { return e.plan.Input != nil || len(e.plan.PendingSubqueries) > 0 }
 
 func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
-	listedCount := len(listing.Files)
+	if response, err := e.readSlices(ctx, listing); response != nil || err != nil {
+		return response, err
+	}
+	listedCount, seed := len(listing.Files), e.window.NewSeed(e.plan, listing)
 	if listing = new(*listing); !e.defersIndexes() {
 		if listing.Files, err = e.excludeFiles(ctx, listing.Files); err != nil {
 			return nil, err
@@ -92,16 +100,16 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	}
 	rowCount := e.estimateRowCount(listing.Files)
 	e.dueTime = worker.ComputeDueTime(rowCount)
-	e.planKey = e.plan.GetCacheKey(e.plan.TimeRange)
-	history := e.registerPlan()
-	e.query.SetPriority(e.dueTime, history != nil)
+	// The listing answers most of such a count, which is faster than its slices would be.
+	isRefresh := e.countsListedRows(listing.Files) && seed.Bypass()
+	e.query.SetPriority(e.dueTime, isRefresh)
 	neededRange := plan.AllTime()
-	if e.needsCutoff(listing.Files, history != nil) {
+	if e.needsCutoff(listing.Files) {
 		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
 			return nil, err
 		}
 	}
-	if rowCount >= minScanRows && history == nil && e.request.Class == queryclient.ClassClient {
+	if rowCount >= minScanRows && !isRefresh {
 		var release func()
 		err := e.progress.measureWait(queued, func() (err error) {
 			release, err = e.query.AdmitScan(ctx)
@@ -119,12 +127,8 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	if err != nil {
 		return nil, err
 	}
-	if e.maySubstitute {
-		files = e.substituteInputs(ctx, history, files)
-	}
-	newRowCount := history.countNewRows(files)
 	e.trackFiles(files)
-	schedule, err := e.runSchedules(ctx, files, history != nil)
+	schedule, err := e.runSchedules(ctx, files, isRefresh)
 	if err == nil {
 		err = e.findExcludedFields(ctx)
 	}
@@ -132,19 +136,25 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		return nil, err
 	}
 	e.scanProgress.finishSkippedFiles()
-	e.recordPlan(history, listing.Snapshot, newRowCount)
-	response := &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
-		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
+		return &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats, Result: *exec.Explain(e.plan, e.stats.Scan, []string{
 			fmt.Sprintf("snapshot: %d", listing.Snapshot),
-			fmt.Sprintf("files: %d in the table, %d pruned by time, %d skipped by LIMIT, %d from the result cache, %d opened, %d excluded by the token index",
-				listing.TotalFileCount, listing.TotalFileCount-listedCount, schedule.skippedFileCount, e.stats.FilesCached, e.stats.FilesScanned, e.countExcludedFiles()),
+			fmt.Sprintf("files: %d in the table, %d pruned by time, %d skipped by LIMIT, %d opened, %d excluded by the token index",
+				listing.TotalFileCount, listing.TotalFileCount-listedCount, schedule.skippedFileCount, e.stats.FilesScanned, e.countExcludedFiles()),
 			fmt.Sprintf("workers: %d in the shard, %d tasks, %d object reads", len(e.shard), schedule.taskCount, e.stats.ObjectReads),
-		})
-		return response, nil
+		})}, nil
 	}
+	if err := seed.Save(ctx, e.thread, e.executor, e.stats.PresentFields); err != nil {
+		return nil, err
+	}
+	return e.finalizeResult(ctx, listing, e.stats.FilesScanned > 0 || e.countExcludedFiles() > 0)
+}
+
+// finalizeResult renders the state of e.executor. hasFiles reports that e.stats.PresentFields comes from at least one file.
+func (e *execution) finalizeResult(ctx context.Context, listing *catalogclient.Listing, hasFiles bool) (_ *queryclient.Response, err error) {
+	response := &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	warnings := slices.Clone(e.plan.Warnings)
-	if e.stats.FilesScanned+e.stats.FilesCached > 0 || e.countExcludedFiles() > 0 {
+	if hasFiles {
 		warnings = append(warnings, e.plan.ListFieldWarnings(e.stats.PresentFields, !e.executor.IsEmpty())...)
 	}
 	err = e.thread.Run(ctx, func() error {
@@ -193,7 +203,7 @@ func (e *execution) createSchedule(files []catalogclient.File) *schedule {
 	}
 	created := newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 	created.placedFiles = e.coordinator.placements.placeFiles(&e.request.Tenant, files, workerNames)
-	if e.plan.TimeOrder == plan.Unordered && e.recent.updateSpreading(hasManySmallFiles(files)) {
+	if e.plan.TimeOrder == plan.Unordered && hasManySmallFiles(files) {
 		created.spreadSmallFiles()
 	}
 	// An aggregation of few files would only wait longer for those that a probe defers.
@@ -218,8 +228,8 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !e.isRepeated && !e.lowMemory && !task.isProbe)}
 			run := func() {
 				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
-					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsRepeated: e.isRepeated, IsProbe: outcome.task.isProbe,
-					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory, BytesPerWorker: schedule.bytesPerWorker,
+					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
+					NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory, BytesPerWorker: schedule.bytesPerWorker,
 				})
 				select {
 				case outcomes <- outcome:
@@ -260,7 +270,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Task) (result *worker.Result, err error) {
 	defer e.query.RecoverPanic(&err)
 	dependencies := &e.coordinator.dependencies
-	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Class: e.request.Class, Query: e.request.Query, Task: task}
+	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Query: e.request.Query, Task: task}
 	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
 	// The last attempt is on this node, since workers of another release do not have its task procedure.
 	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -50,7 +48,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 		if t.states == nil {
 			t.states = map[tenant.Ref]*tenantState{}
 		}
-		state = &tenantState{backgroundScans: semaphore.NewWeighted(maxBackgroundScans)}
+		state = &tenantState{}
 		t.states[owner] = state
 	}
 	state.lastUsed = now
@@ -59,9 +57,8 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 
 // tenantState enforces one tenant's limits on concurrency and read bytes.
 type tenantState struct {
-	lastUsed        time.Time
-	loads           workerLoads
-	backgroundScans *semaphore.Weighted
+	lastUsed time.Time
+	loads    workerLoads
 	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
 	querySlots, tailSlots querySlots
 

@@ -196,7 +196,7 @@ func TestSmallQueriesSpreadOverTheShardOnceTheirTenantIsBusy(t *testing.T) {
 		}
 		runConcurrentQueries()
 		require.Zero(t, remoteCallCount.Load())
-		query := cluster.GetWorker(cluster.ListWorkers(owner.Ref())[0]).OpenQuery(owner, "long", queryclient.ClassClient)
+		query := cluster.GetWorker(cluster.ListWorkers(owner.Ref())[0]).OpenQuery(owner, "long")
 		require.NoError(t, query.NewThread().Run(t.Context(), func() error {
 			// A slot costs the lower of its simulated time and its CPU time. This uses more than half of the credit.
 			const cost = 400 * time.Millisecond

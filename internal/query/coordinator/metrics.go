@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	queries, restarts, backgroundScans *prometheus.CounterVec
-	duration                           prometheus.Histogram
-	movedTasks                         prometheus.Counter
+	queries, restarts *prometheus.CounterVec
+	duration          prometheus.Histogram
+	movedTasks        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -25,14 +25,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "zorvane_query_duration_seconds", Help: "Duration of successful queries, including the wait for a slot.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 19),
 		}),
-		backgroundScans: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zorvane_query_background_scans_total", Help: `Scans that fill the result cache for repeated queries, by kind (prefetch or warmup) and error code or "ok".`,
-		}, []string{"kind", "code"}),
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",
 		}),
 		restarts: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file or a shortage of memory, by error code.",
+			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file, a shortage of memory or an update of their slices, by error code.",
 		}, []string{"code"}),
 	}
 }
@@ -48,8 +45,4 @@ func (m *metrics) recordQuery(duration time.Duration, err error) {
 	if m.queries.WithLabelValues(getOutcomeLabel(err)).Inc(); err == nil {
 		m.duration.Observe(duration.Seconds())
 	}
-}
-
-func (m *metrics) recordBackgroundScan(kind string, err error) {
-	m.backgroundScans.WithLabelValues(kind, getOutcomeLabel(err)).Inc()
 }

@@ -22,7 +22,7 @@ func TestUnsentResultsCountTowardTheWorkerMemory(t *testing.T) {
 	w := coordinatortest.NewCluster(storage, 1, config).GetWorker("worker-0")
 	request := &worker.TaskRequest{
 		Tenant: owner, Query: plan.Request{SQL: "SELECT padding, count(*) FROM logs GROUP BY 1"},
-		Task: worker.Task{Files: files, NeededRange: plan.TimeRange{Max: math.MaxInt64}, NoCache: true},
+		Task: worker.Task{Files: files, NeededRange: plan.TimeRange{Max: math.MaxInt64}},
 	}
 	ctx, finishTransfers := context.WithCancel(t.Context())
 	defer finishTransfers()

@@ -7,6 +7,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
@@ -19,16 +20,18 @@ const (
 	drainInterval = 100 * time.Millisecond
 )
 
-// Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux.
-func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *clusterview.View) {
+// Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux. It keeps checkpoints until ctx ends.
+func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, getView func() *clusterview.View) {
 	c := New(Dependencies{
-		Name:     n.Name,
-		Worker:   w,
-		Catalog:  files,
-		Router:   queryclient.NewRouter(n.RPC, getView, n.Name),
-		SendTask: newTaskSender(n.RPC, w).sendTask,
-		Metrics:  n.Metrics,
+		Name:            n.Name,
+		Worker:          w,
+		Catalog:         files,
+		Router:          queryclient.NewRouter(n.RPC, getView, n.Name),
+		SendTask:        newTaskSender(n.RPC, w).sendTask,
+		UsesCheckpoints: func() bool { return getView().ClusterVersion >= release.ClusterVersion3 },
+		Metrics:         n.Metrics,
 	})
+	go c.KeepCheckpoints(ctx)
 	queryclient.ListRunning.Handle(n.Mux, c.listRunningQueries)
 	queryclient.StatusProcedure.Handle(n.Mux, c.GetStatus)
 	queryclient.QueryProcedure.Handle(n.Mux, func(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
@@ -43,7 +46,7 @@ func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *cluste
 
 // Run is the query-worker role. It serves until ctx ends, and then lets running queries finish.
 func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, nodes metastore.NodeStore, views *metastore.Watcher) {
-	Serve(n, w, files, views.GetView)
+	Serve(ctx, n, w, files, views.GetView)
 	registration := nodes.Register(n)
 	defer registration.Close()
 	n.SetReadinessCheck(registration.CheckReady)

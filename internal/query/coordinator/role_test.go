@@ -27,7 +27,7 @@ func TestQueriesOverRPCWhileWorkersStop(t *testing.T) {
 	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: records})
 	getView := func() *clusterview.View { return view }
 	for _, n := range nodes {
-		coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
+		coordinator.Serve(t.Context(), n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
 	}
 	client := queryclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
 

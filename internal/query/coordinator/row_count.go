@@ -12,9 +12,13 @@ import (
 // open, which also reports a missing or corrupt one.
 const minCountedFiles = 1000
 
+func (e *execution) countsListedRows(files []catalogclient.File) bool {
+	return len(files) >= minCountedFiles && exec.NeedsOnlyRowCount(e.plan)
+}
+
 // countListedRows adds the files that lie inside the time range of a plain count to the result, and returns those that need a scan.
 func (e *execution) countListedRows(ctx context.Context, files []catalogclient.File) (remaining []catalogclient.File, err error) {
-	if len(files) < minCountedFiles || !exec.NeedsOnlyRowCount(e.plan) {
+	if !e.countsListedRows(files) {
 		return files, nil
 	}
 	var rowCount int64

@@ -34,7 +34,7 @@ func (e *execution) trackFiles(files []catalogclient.File) {
 	}
 	e.progress.addFiles(files)
 	e.scanProgress = &scanProgress{execution: e, remainingFileCount: int64(len(files)), remainingRowCount: sumRowCounts(files)}
-	if !e.progress.acceptsPartials || e.plan.Stage != 0 || e.plan.Explain || e.plan.FindsSortBound || e.request.Query.WarningScan != nil {
+	if !e.publishesPartials() {
 		return
 	}
 	slices.SortStableFunc(files, func(a, b catalogclient.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
@@ -42,6 +42,11 @@ func (e *execution) trackFiles(files []catalogclient.File) {
 	for index := range files {
 		e.scanProgress.remainingRanges[files[index].ID()] = worker.GetTimeRange(&files[index])
 	}
+}
+
+func (e *execution) publishesPartials() bool {
+	query := &e.request.Query
+	return e.progress != nil && e.progress.acceptsPartials && e.plan.Stage == 0 && !e.plan.Explain && !e.plan.FindsSortBound && query.WarningScan == nil && query.Grid == nil
 }
 
 // finishFiles marks files as done, except those at deferredIndexes.

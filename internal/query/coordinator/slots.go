@@ -74,6 +74,16 @@ func (s *querySlots) finish() {
 	s.startWaitingLocked()
 }
 
+// lendSlot frees the caller's slot while it only waits. reacquire does not wait, so it can exceed the concurrency for a moment.
+func (s *querySlots) lendSlot() (reacquire func()) {
+	s.finish()
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.runningCount++
+	}
+}
+
 func (s *querySlots) startWaitingLocked() {
 	for s.runningCount < s.concurrency && s.waiting.Len() > 0 {
 		if admitted, ok := s.waiting.Remove(s.waiting.Front()).(chan struct{}); ok {

@@ -35,7 +35,7 @@ type sharedTails struct {
 
 func computeTailKey(e *execution, files []catalogclient.File) string {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%v %q %q %v %v", e.request.Tenant.Ref(), e.request.Query.SQL, e.request.Query.Cursor, e.plan.TimeRange, e.plan.GetCacheKey(e.plan.TimeRange))
+	fmt.Fprintf(hash, "%v %q %q %v %v", e.request.Tenant.Ref(), e.request.Query.SQL, e.request.Query.Cursor, e.plan.TimeRange, e.plan.GetCacheKey())
 	for index := range files {
 		fmt.Fprintf(hash, " %v", files[index].ID())
 	}

@@ -30,7 +30,7 @@ func TestCoordinatorSendsNoTaskToWorkersOfThePreviousRelease(t *testing.T) {
 	}
 	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: records})
 	upgraded := nodes[0]
-	coordinator.Serve(upgraded, worker.New(defaultConfig, storage.Store, upgraded.Logger, upgraded.Metrics), storage, func() *clusterview.View { return view })
+	coordinator.Serve(t.Context(), upgraded, worker.New(defaultConfig, storage.Store, upgraded.Logger, upgraded.Metrics), storage, func() *clusterview.View { return view })
 	for _, n := range nodes[1:] {
 		queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 		rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask").Handle(n.Mux, func(context.Context, *worker.TaskRequest) (*worker.Result, error) {

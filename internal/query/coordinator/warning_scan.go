@@ -44,6 +44,6 @@ func (e *execution) scanWithWarnings(ctx context.Context, listing *catalogclient
 func (e *execution) newChild(request *queryclient.Request, compiled *plan.Plan) *execution {
 	return &execution{
 		coordinator: e.coordinator, request: request, plan: compiled, tenant: e.tenant, progress: e.progress, lowMemory: e.lowMemory,
-		id: e.id, query: e.query, thread: e.thread,
+		bypassesSlices: e.bypassesSlices, id: e.id, query: e.query, thread: e.thread,
 	}
 }

@@ -35,6 +35,8 @@ type Options struct {
 	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last
 	// read. The scan uses it exclusively until it returns. Many scans can then wait for reads while only a few tables exist.
 	BorrowExecutor func() (*Executor, error)
+	// OldestRevision is that of the scanned files. The slices of a plan with a Grid record it.
+	OldestRevision int64
 
 	// SpillLimits, if set, replaces DefaultSpillLimits, so that tests can spill small tables.
 	spillLimits aggregate.SpillLimits
@@ -56,6 +58,9 @@ type Executor struct {
 	rows   sort.RowCollector
 	// bounds takes the place of rows if the plan has FindsSortBound.
 	bounds *sort.BoundFinder
+	// cells replaces all three if the plan has a Grid.
+	cells          *cellTable
+	oldestRevision int64
 }
 
 // NewExecutor returns an empty Executor. The caller must call Close.
@@ -63,7 +68,9 @@ func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, options: options, scanner: scan.Scanner{Plan: p, DisableIndexes: options.DisableIndexes}, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.spillLimits = cmp.Or(options.spillLimits, aggregate.DefaultSpillLimits)
 	e.runtime.Init(options.Budget, options.Yield, options.IsSourceVerified)
-	if e.rows = sort.NewRowCollector(p, &e.runtime); p.Shape != plan.Events {
+	if e.rows = sort.NewRowCollector(p, &e.runtime); len(p.Grid) > 0 {
+		e.cells, e.oldestRevision = &cellTable{executor: e, cells: map[int64]*cell{}}, options.OldestRevision
+	} else if p.Shape != plan.Events {
 		e.groups = aggregate.NewGroupTable(p, &e.runtime, &e.spillLimits)
 	} else if p.FindsSortBound {
 		e.bounds = sort.NewBoundFinder(p, &e.runtime)
@@ -115,9 +122,12 @@ type scanState interface {
 }
 
 func (e *Executor) getState() scanState {
-	if e.groups != nil {
+	switch {
+	case e.cells != nil:
+		return e.cells
+	case e.groups != nil:
 		return e.groups
-	} else if e.bounds != nil {
+	case e.bounds != nil:
 		return e.bounds
 	}
 	return &e.rows
@@ -162,7 +172,7 @@ func (e *Executor) GetStats() queryresult.ScanStats { return e.scanner.Stats }
 
 // Close releases the executor's memory. It may be called more than once.
 func (e *Executor) Close() {
-	e.groups, e.runtime.Memory.Used = nil, 0
+	e.groups, e.cells, e.runtime.Memory.Used = nil, nil, 0
 	e.rows.ReleaseRows()
 	if e.bounds != nil {
 		e.bounds.ReleasePrefixes()

@@ -27,6 +27,13 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *vector.Workspace, footer
 		return
 	}
 	f := &vector.Frame{Workspace: w, Input: g, Selection: selection}
+	if e.cells != nil {
+		if e.plan.Shape == plan.Fields {
+			g.OutputRanges = []segment.Range{metadata.Range}
+		}
+		e.selectTarget(g).cells.addRows(f, g, needed.Intersect(scan.GetTimeRange(metadata)), e.oldestRevision)
+		return
+	}
 	switch e.plan.Shape {
 	case plan.Events:
 		if e.bounds != nil {

@@ -48,6 +48,9 @@ func Compile(request Request) (*Plan, error) {
 		p = p.WarningScans[selected.Index].Plan
 		p.TimeRange = p.TimeRange.Intersect(selected.TimeRange)
 	}
+	if len(request.Grid) > 0 {
+		p = p.WithGrid(request.Grid)
+	}
 	return p, nil
 }
 

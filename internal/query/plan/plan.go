@@ -35,6 +35,11 @@ func (r TimeRange) Intersect(other TimeRange) TimeRange {
 	return TimeRange{max(r.Min, other.Min), min(r.Max, other.Max)}
 }
 
+// Extend returns the least range that contains both. REQUIRES: neither is empty.
+func (r TimeRange) Extend(other TimeRange) TimeRange {
+	return TimeRange{min(r.Min, other.Min), max(r.Max, other.Max)}
+}
+
 // Request holds every input of Compile. It is CBOR-serializable: a coordinator sends it to workers, which compile it again.
 type Request struct {
 	SQL string
@@ -67,6 +72,8 @@ type Request struct {
 	SortBound      *int64
 	// WarningScan, if set, asks for the plan of one of the stage's WarningScans.
 	WarningScan *WarningScanRequest `cbor:",omitempty"`
+	// Grid, if not empty, is the argument of Plan.WithGrid.
+	Grid Grid `cbor:",omitempty"`
 	// DisabledRewrites is empty except in tests.
 	DisabledRewrites Rewrites `cbor:",omitempty"`
 }
@@ -95,7 +102,7 @@ const (
 	OldestFirst
 )
 
-// CacheKey identifies the partial result of a plan over one file. It does not include the file's identity.
+// CacheKey is equal for plans whose partial results over the same events are.
 type CacheKey [32]byte
 
 // Shape is what a plan accumulates while it scans.
@@ -140,6 +147,8 @@ type Plan struct {
 	Input *Input
 	// TimeRange is the request's range, narrowed by the WHERE clause and the cursor. Files outside it contribute nothing.
 	TimeRange TimeRange
+	// Grid is empty unless WithGrid has set it.
+	Grid Grid
 	// TimeOrder is not Unordered if the query returns events (not groups) by _time with a LIMIT.
 	TimeOrder TimeOrder
 	// isSortedByTime reports that the first item of ORDER BY is _time, or a time column of Input.
@@ -217,17 +226,8 @@ func (p *Plan) WalkExpressions(visit func(*Expression)) {
 	}
 }
 
-// GetCacheKey returns the key of the partial result for a file whose events lie in fileRange.
-// A bound of TimeRange is part of the key only if it cuts fileRange, so a sliding window reuses results.
-func (p *Plan) GetCacheKey(fileRange TimeRange) CacheKey {
-	if p.TimeRange.Contains(fileRange) {
-		return p.digest
-	}
-	covered := p.TimeRange.Intersect(fileRange)
-	data := append(make([]byte, 0, 64), p.digest[:]...)
-	data = binary.BigEndian.AppendUint64(data, uint64(covered.Min))
-	return sha256.Sum256(binary.BigEndian.AppendUint64(data, uint64(covered.Max)))
-}
+// GetCacheKey returns a key that does not depend on TimeRange, so a sliding window keeps it.
+func (p *Plan) GetCacheKey() CacheKey { return p.digest }
 
 // computeDigest hashes everything that a partial result depends on, except the time range.
 func (p *Plan) computeDigest() [sha256.Size]byte {

@@ -96,12 +96,10 @@ func TestTimeRange(t *testing.T) {
 
 func TestCacheKey(t *testing.T) {
 	getKey := func(sql string, now int64) plan.CacheKey {
-		return compilePlan(t, plan.Request{SQL: sql, Now: now}).GetCacheKey(plan.TimeRange{Min: 100e9, Max: 200e9})
+		return compilePlan(t, plan.Request{SQL: sql, Now: now}).GetCacheKey()
 	}
 	const sliding = "SELECT a, count(*) FROM logs WHERE _time > now() - INTERVAL 10 MINUTE GROUP BY a"
-	require.Equal(t, getKey(sliding, 300e9), getKey(sliding+" ORDER BY 2 LIMIT 1", 400e9), "the file is inside both windows")
-	require.NotEqual(t, getKey(sliding, 300e9), getKey(sliding, 750e9))
-	require.NotEqual(t, getKey(sliding, 751e9), getKey(sliding, 750e9))
+	require.Equal(t, getKey(sliding, 300e9), getKey(sliding+" ORDER BY 2 LIMIT 1", 400e9))
 	keys := map[plan.CacheKey]string{}
 	for _, sql := range []string{
 		"a FROM logs", "a FROM spans", "b FROM logs", "'a' FROM logs", "a FROM logs LIMIT 1", "a FROM logs LIMIT 1 OFFSET 1",

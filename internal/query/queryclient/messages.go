@@ -42,8 +42,6 @@ type Request struct {
 	MinCoordinatorVersion int `cbor:"-"`
 	// ReserveResponse, if not nil, lets the sender charge or refuse the memory of a response before Client reads it.
 	ReserveResponse func(byteCount int) error `cbor:"-"`
-	// Class is ClassClient unless the coordinator started the query itself.
-	Class Class `cbor:"-"`
 }
 
 // Response is the complete result of a query over one snapshot.

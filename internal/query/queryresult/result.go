@@ -11,7 +11,6 @@ type ScanStats struct {
 	RowGroupsPrunedByTime       int64
 	RowGroupsPrunedByStatistics int64
 	RowGroupsPrunedByBloom      int64
-	RowGroupsCached             int64
 	RowsScanned                 int64
 	RowsMatched                 int64
 	BytesRead                   int64
@@ -23,15 +22,9 @@ func (s *ScanStats) Add(other ScanStats) {
 	s.RowGroupsPrunedByTime += other.RowGroupsPrunedByTime
 	s.RowGroupsPrunedByStatistics += other.RowGroupsPrunedByStatistics
 	s.RowGroupsPrunedByBloom += other.RowGroupsPrunedByBloom
-	s.RowGroupsCached += other.RowGroupsCached
 	s.RowsScanned += other.RowsScanned
 	s.RowsMatched += other.RowsMatched
 	s.BytesRead += other.BytesRead
-}
-
-// CountRowGroups returns the row groups that were scanned, pruned or cached.
-func (s *ScanStats) CountRowGroups() int64 {
-	return s.RowGroupsScanned + s.RowGroupsPrunedByTime + s.RowGroupsPrunedByStatistics + s.RowGroupsPrunedByBloom + s.RowGroupsCached
 }
 
 // Result is a finalized query result.
@@ -49,11 +42,11 @@ type Result struct {
 // Stats counts the work of tasks.
 type Stats struct {
 	Scan ScanStats
-	// FilesScanned counts the files that were opened, and FilesCached those whose partial result was cached.
+	// FilesScanned counts the files that were opened, and FilesCached the slices, or the files of a tail, whose result was reused.
 	FilesScanned, FilesCached int64
 	// ObjectReads counts range reads from the object store, without retries and hedges.
 	ObjectReads int64
-	// PresentFields holds those of the plan's NamedFields that the scanned and the cached files have.
+	// PresentFields holds those of the plan's NamedFields that the scanned files have, or those of the reused slices.
 	PresentFields plan.FieldSet
 }
 

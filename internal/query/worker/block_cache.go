@@ -2,7 +2,6 @@ package worker
 
 import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -28,10 +27,10 @@ type blockKey struct {
 // GetBlockCacheSize returns the bytes in the cache of decompressed blocks.
 func (w *Worker) GetBlockCacheSize() int64 { return w.blocks.Size() }
 
-// GetBlock implements segment.BlockCache. Dashboards bypass the cache: their results are cached, so they read a block once.
+// GetBlock implements segment.BlockCache. Dashboards bypass the cache: they keep slices, so they read a block once.
 func (s *source) GetBlock(offset int64, size int) (data []byte, isAdmitted bool) {
 	query, blocks, owner := s.query, s.query.worker.blocks, &s.query.tenant
-	if s.bypassesCaches || query.isRefresh.Load() || query.class == queryclient.ClassPrefetch || !blocks.Accepts(int64(size)) {
+	if s.bypassesCaches || query.isRefresh.Load() || !blocks.Accepts(int64(size)) {
 		return nil, false
 	}
 	key := blockKey{file: s.file.ID(), offset: offset}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 func TestBlockCacheAdmission(t *testing.T) {
@@ -16,7 +15,7 @@ func TestBlockCacheAdmission(t *testing.T) {
 	countHits := func(configure func(*fileReader)) (hitCounts [3]int) {
 		w := New(Config{CPUSlots: 1, MemoryBytes: 1 << 20, BlockCacheBytes: cacheBytes}, nil, slog.New(slog.DiscardHandler), nil)
 		for index := range hitCounts {
-			query := w.OpenQuery(newTenant("a"), "1", queryclient.ClassClient)
+			query := w.OpenQuery(newTenant("a"), "1")
 			blocks := &source{fileReader: &fileReader{query: query, file: &catalogclient.File{}}}
 			configure(blocks.fileReader)
 			for offset := range int64(blockCount) {

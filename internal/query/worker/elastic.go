@@ -55,7 +55,7 @@ func (w *Worker) ObserveElasticWait(wait time.Duration) { w.scanLimiter.ObserveL
 func (q *Query) acquirePermit(
 	ctx context.Context, limiter *overload.Limiter, cost float64, timeout time.Duration, getActualCost func(elapsed time.Duration) float64,
 ) (release func(), err error) {
-	request := &overload.Request{Tenant: getFlowName(q.class, q.tenant.ID), Weight: q.tenant.Limits.Weight, Cost: cost}
+	request := &overload.Request{Tenant: q.tenant.ID, Weight: q.tenant.Limits.Weight, Cost: cost}
 	if err := limiter.Acquire(ctx, request); err != nil {
 		return nil, err
 	}

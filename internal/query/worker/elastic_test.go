@@ -12,12 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 // runScan returns the simulated time for which a scan of the given duration waited.
 func runScan(t *testing.T, w *Worker, tenantID string, duration time.Duration) (wait time.Duration, err error) {
-	query, start := w.OpenQuery(newTenant(tenantID), rand.Text(), queryclient.ClassClient), time.Now()
+	query, start := w.OpenQuery(newTenant(tenantID), rand.Text()), time.Now()
 	defer query.Close()
 	release, err := query.AdmitScan(t.Context())
 	if wait = time.Since(start); err == nil {
@@ -71,7 +70,7 @@ func TestScansOfManyTenantsQueueAndTheExcessIsRefused(t *testing.T) {
 }
 
 func TestRefreshIsInteractiveUntilItIsLong(t *testing.T) {
-	query := newTestWorker().OpenQuery(newTenant("a"), "1", queryclient.ClassClient)
+	query := newTestWorker().OpenQuery(newTenant("a"), "1")
 	defer query.Close()
 	assert.Same(t, query.elasticJobs.cpu, query.getJobs().cpu)
 	query.SetPriority(ComputeDueTime(0), true)

@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	cpuSeconds, objectReads, objectBytes, rowsScanned prometheus.Counter
-	filesScanned, filesCached, corruptReads, panics   prometheus.Counter
+	filesScanned, corruptReads, panics                prometheus.Counter
 }
 
 func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
@@ -25,7 +25,7 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 		func() float64 { return float64(w.scanLimiter.GetState().WaitingCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_read_window_bytes", Help: "Bytes that elastic queries may read at once."},
 		func() float64 { return w.readLimiter.GetState().Limit })
-	for name, getSize := range map[string]func() int64{"block": w.blocks.Size, "footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size, "result": w.partials.Size} {
+	for name, getSize := range map[string]func() int64{"block": w.blocks.Size, "footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_cache_bytes", Help: "Size of a cache.", ConstLabels: prometheus.Labels{"cache": name}},
 			func() float64 { return float64(getSize()) })
 	}
@@ -35,7 +35,6 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 		objectBytes:  newCounter("object_bytes_total", "Bytes requested from the object store, without retries and hedges."),
 		rowsScanned:  newCounter("rows_scanned_total", "Rows scanned by completed tasks."),
 		filesScanned: newCounter("files_scanned_total", "Files opened by completed tasks."),
-		filesCached:  newCounter("files_cached_total", "Files answered from the result cache."),
 		corruptReads: newCounter("corrupt_reads_total", "Scans that read corrupt bytes, including those that then used another copy."),
 		panics:       newCounter("panics_total", "Panics that failed a query."),
 	}
@@ -45,5 +44,4 @@ func (m *metrics) recordTask(stats queryresult.Stats) {
 	m.objectReads.Add(float64(stats.ObjectReads))
 	m.rowsScanned.Add(float64(stats.Scan.RowsScanned))
 	m.filesScanned.Add(float64(stats.FilesScanned))
-	m.filesCached.Add(float64(stats.FilesCached))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -26,19 +25,11 @@ const (
 	CodePanic            = "query_failed"
 )
 
-func getFlowName(c queryclient.Class, tenantID string) string {
-	if c == queryclient.ClassClient {
-		return tenantID
-	}
-	return tenantID + "/" + c.String()
-}
-
 // Query is the share of one query in one worker's resources. All tasks of the query on this worker,
 // and its coordinator if that is this worker, use the same Query.
 type Query struct {
 	worker *Worker
 	id     string
-	class  queryclient.Class
 	tenant tenant.Tenant
 	state  *tenantState
 
@@ -46,18 +37,18 @@ type Query struct {
 	tenantReadJob                *fairqueue.Job
 	rank                         *queryRank
 	memory                       queryMemory
-	// isRefresh is set once the query is known to be a client's refresh.
+	// isRefresh is set once the query is known to be a refresh.
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
 	// These count what the query has added to the caches.
-	cachedRangeBytes, cachedPartialBytes, cachedRowGroupBytes atomic.Int64
-	probedRowGroupCount, readAheadBytes, cachedBlockBytes     atomic.Int64
-	referenceCount                                            int
+	cachedRangeBytes                                      atomic.Int64
+	probedRowGroupCount, readAheadBytes, cachedBlockBytes atomic.Int64
+	referenceCount                                        int
 }
 
-// OpenQuery returns the query with the given ID, and creates it with class if it is not open. The caller must call Close.
-func (w *Worker) OpenQuery(owner tenant.Tenant, id string, class queryclient.Class) *Query {
+// OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.
+func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	state := w.tenants[owner.Ref()]
@@ -73,15 +64,14 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string, class queryclient.Cla
 	query := state.queries[id]
 	if query == nil {
 		memoryLimit := min(owner.Limits.QueryMemoryBytes, w.memory.computeSharedCapacity())
-		rank, flowName := newQueryRank(w.config.CPUSlots), getFlowName(class, owner.ID)
+		rank := newQueryRank(w.config.CPUSlots)
 		query = &Query{
 			worker:          w,
 			id:              id,
-			class:           class,
 			tenant:          owner,
 			state:           state,
-			interactiveJobs: w.newClassJobs(flowName+"/interactive", owner.Limits.Weight*interactiveWeightFactor, rank),
-			elasticJobs:     w.newClassJobs(flowName, owner.Limits.Weight, rank),
+			interactiveJobs: w.newClassJobs(owner.ID+"/interactive", owner.Limits.Weight*interactiveWeightFactor, rank),
+			elasticJobs:     w.newClassJobs(owner.ID, owner.Limits.Weight, rank),
 			tenantReadJob:   state.reads.NewRankedJob(owner.ID, 1, &rank.value),
 			rank:            rank,
 			memory:          queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
@@ -110,10 +100,10 @@ func (q *Query) Close() {
 
 // SetPriority gives the query its position among the tenant's queries. The parameters are as in a Task.
 func (q *Query) SetPriority(dueTime int64, isRefresh bool) {
-	if isRefresh && q.class == queryclient.ClassClient {
+	if isRefresh {
 		q.isRefresh.Store(true)
 	}
-	q.rank.setDueTime(dueTime, q.isRefresh.Load() || q.class == queryclient.ClassPrefetch)
+	q.rank.setDueTime(dueTime, q.isRefresh.Load())
 }
 
 func (q *Query) getScanResources() *scanResources {

@@ -31,7 +31,6 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.
 	scanCopy := func(location string) (queryresult.Partial, queryresult.Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
-		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
 		partial, stats, err := scan.run(ctx)
 		if err == nil && task.IsProbe {
 			task.NeededRange = scan.neededRange
@@ -78,8 +77,6 @@ type fileScan struct {
 	idleTables chan *scanner
 	tables     []*scanner
 
-	rowGroupCache rowGroupCache
-
 	mutex        sync.Mutex // guards the fields below
 	neededRange  plan.TimeRange
 	idleScanners []*scanner
@@ -100,7 +97,6 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 			stats.Scan.Add(scanner.executor.GetStats())
 			scanner.executor.Close()
 		}
-		stats.Scan.Add(s.rowGroupCache.stats)
 		stats.FilesScanned, stats.ObjectReads = 1, s.reader.objectReadCount.Load()
 	}()
 	// A small file is one unit of work. A large one is pruned first, which needs little memory and so no scan slot.
@@ -138,7 +134,7 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 	} else if !s.isEager {
 		s.reader.decodingGroups = []*lazyGroup{s.reader.files}
 	}
-	if rowGroups = s.takeCachedRowGroups(rowGroups); s.plan.TimeOrder == plan.Unordered {
+	if s.plan.TimeOrder == plan.Unordered {
 		s.reader.query.rank.expectRowGroups(s.reader.footer, rowGroups)
 	}
 	if s.plan.Shape == plan.Events {
@@ -209,7 +205,7 @@ func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int, expectsM
 		defer release()
 		return s.useScanner(ctx, func(scanner *scanner) error {
 			scanner.executor.SetExpectsMatches(expectsMatches)
-			return s.scanRowGroup(ctx, scanner, rowGroups[position])
+			return scanner.executor.ScanRowGroup(ctx, s.reader.footer, scanner.source, rowGroups[position])
 		})
 	})
 }
@@ -275,7 +271,7 @@ func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
 func (s *fileScan) newScanner() *scanner {
 	thread := s.reader.query.NewThread()
 	created, options := &scanner{thread: thread, source: &source{fileReader: s.reader, thread: thread}}, thread.getOptions()
-	if !s.reader.isSmall() {
+	if options.OldestRevision = s.reader.file.OldestRevision; !s.reader.isSmall() {
 		options.BorrowExecutor = func() (*exec.Executor, error) { return s.borrowTable(created) }
 	}
 	created.executor = exec.NewExecutor(s.plan, options)
@@ -313,7 +309,7 @@ func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
 
 // mergeScanners returns the state of all scanners. REQUIRES: all are idle.
 func (s *fileScan) mergeScanners(ctx context.Context) (queryresult.Partial, error) {
-	partials := s.rowGroupCache.partials
+	var partials []queryresult.Partial
 	for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
 		if scanner.executor.IsEmpty() {
 			continue

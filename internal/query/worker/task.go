@@ -10,7 +10,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -24,14 +23,12 @@ type Task struct {
 	DueTime int64
 	// BytesPerWorker is the size of all the query's files, divided by the number of its workers.
 	BytesPerWorker int64
-	// NoCache bypasses the result cache, and NoReadCache the footer and byte range caches.
-	NoCache, NoReadCache bool
+	// NoReadCache bypasses the footer and byte range caches.
+	NoReadCache bool
 	// LowMemory trades speed for memory: few files and row groups are in progress at once.
 	LowMemory bool
-	// IsRefresh reports that the plan has run before with a small result, so it is likely to run again over a later time range.
+	// IsRefresh reports that the task adds the new events of a repeated query, for which a client waits.
 	IsRefresh bool
-	// IsRepeated is set for a refresh, and for a plan whose earlier queries have failed or are still running.
-	IsRepeated bool
 	// IsProbe scans only the files in which token filters leave few row groups, and lists the others in Result.DeferredFiles.
 	// All files satisfy CanProbe.
 	IsProbe bool
@@ -41,7 +38,6 @@ type Task struct {
 type TaskRequest struct {
 	Tenant  tenant.Tenant
 	QueryID string
-	Class   queryclient.Class
 	Query   plan.Request
 	Task    Task
 }
@@ -98,7 +94,7 @@ func (w *Worker) ServeTask(ctx context.Context, request *TaskRequest) (*Result, 
 
 // reserveResultMemory holds byteCount until ctx ends, outside the limit of the query.
 func (w *Worker) reserveResultMemory(ctx context.Context, request *TaskRequest, byteCount int64) error {
-	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
+	query := w.OpenQuery(request.Tenant, request.QueryID)
 	memory := &queryMemory{pool: w.memory, tenant: query.memory.tenant, limit: math.MaxInt64}
 	if err := memory.Reserve(byteCount); err != nil {
 		query.Close()
@@ -113,7 +109,7 @@ func (w *Worker) reserveResultMemory(ctx context.Context, request *TaskRequest, 
 
 // RunTask runs a task for a coordinator on another node.
 func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Result, err error) {
-	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
+	query := w.OpenQuery(request.Tenant, request.QueryID)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
@@ -133,7 +129,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 
 // RunLocalTask runs a task for the coordinator in this process, which has compiled the query to p.
 func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRequest) (result *Result, err error) {
-	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
+	query := w.OpenQuery(request.Tenant, request.QueryID)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
@@ -144,34 +140,23 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
 	var (
 		result        Result
-		uncachedFiles []int
-		uncachedBytes int64
-	)
-	for i := range task.Files {
-		file := &task.Files[i]
-		if !task.NoCache {
-			if partial, stats, isCached := q.findFileResult(newPartialKey(p, file)); isCached {
-				result.add(partial, stats)
-				continue
-			}
-		}
-		uncachedFiles, uncachedBytes = append(uncachedFiles, i), uncachedBytes+file.Size
-	}
-
-	var (
+		totalBytes    int64
 		mutex         sync.Mutex // guards result, reservedBytes and task.NeededRange
 		reservedBytes int64
 	)
+	for index := range task.Files {
+		totalBytes += task.Files[index].Size
+	}
 	defer func() { q.memory.Release(reservedBytes) }()
 	fileCount, _ := task.getParallelism()
-	group := q.newLazyGroup(len(uncachedFiles), fileCount)
+	group := q.newLazyGroup(len(task.Files), fileCount)
 	err := group.runItems(ctx, func(ctx context.Context, position int) error {
-		file := new(task.Files[uncachedFiles[position]])
+		file := new(task.Files[position])
 		file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
 		mutex.Lock()
 		fileTask := task
 		mutex.Unlock()
-		partial, stats, err := q.scanFileOnce(ctx, p, file, &fileTask, q.countTables(&fileTask, float64(file.Size)/float64(uncachedBytes)), group)
+		partial, stats, err := q.scanFile(ctx, p, file, &fileTask, q.countTables(&fileTask, float64(file.Size)/float64(totalBytes)), group)
 		isDeferred := errors.Is(err, errDeferred)
 		switch {
 		case isDeferred:
@@ -187,7 +172,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		reservedBytes += partial.ComputeSize()
 		task.NeededRange = task.NeededRange.Intersect(fileTask.NeededRange)
 		if result.add(partial, stats); isDeferred {
-			result.DeferredFiles = append(result.DeferredFiles, uncachedFiles[position])
+			result.DeferredFiles = append(result.DeferredFiles, position)
 		}
 		return nil
 	})

@@ -16,7 +16,6 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/overload"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
-	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
@@ -30,7 +29,7 @@ type Config struct {
 	CPUSlots int
 	// MemoryBytes limits the memory of all running queries. It is positive.
 	MemoryBytes int64
-	// CacheBytes is the total size of the footer, byte range and result caches. Zero disables them.
+	// CacheBytes is the total size of the footer, byte range and filter caches and of the slices. Zero disables them.
 	CacheBytes int64
 	// BlockCacheBytes is the size of the cache of decompressed blocks. Zero disables it.
 	BlockCacheBytes int64
@@ -69,7 +68,6 @@ type Worker struct {
 	ranges                   *cache.Cache[rangeKey, []byte]
 	blocks                   *cache.Cache[blockKey, []byte]
 	filters                  *cache.Cache[filterKey, bloom.Filter]
-	partials                 *cache.Cache[partialKey, cachedPartial]
 
 	mutex   sync.Mutex // guards tenants, their queries and each query's reference count
 	tenants map[tenant.Ref]*tenantState
@@ -78,13 +76,6 @@ type Worker struct {
 type rangeKey struct {
 	file     catalogclient.FileID
 	location segment.Range
-}
-
-type partialKey struct {
-	file catalogclient.FileID
-	// rowGroupNumber is 0 for the whole file, and otherwise the index of a row group plus 1.
-	rowGroupNumber int
-	plan           plan.CacheKey
 }
 
 // tenantState exists while a tenant has a query on this worker.
@@ -97,12 +88,10 @@ type tenantState struct {
 }
 
 // scanResources holds what a query keeps while it waits for a CPU slot. A tenant's refreshes have their own, so that they
-// never wait for its background scans.
+// never wait for its fills and other scans.
 type scanResources struct {
 	scans       *fairqueue.Scheduler
 	activeReads activeReads
-	// activeScans maps a partialKey to its *activeScan.
-	activeScans sync.Map
 }
 
 func newScanResources(scanSlotCount int) *scanResources {
@@ -121,7 +110,6 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		scanLimiter: newScanLimiter(),
 		memory:      &memoryPool{capacity: config.MemoryBytes},
 		footers:     cache.New[catalogclient.FileID, *segment.Footer](config.CacheBytes / 8),
-		partials:    cache.New[partialKey, cachedPartial](config.CacheBytes / 4),
 		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
 		blocks:      cache.New[blockKey, []byte](config.BlockCacheBytes),
 		filters:     cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
@@ -130,6 +118,12 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 	w.metrics = newMetrics(w, registerer)
 	return w
 }
+
+// GetSliceCapacity returns the part of Config.CacheBytes that is left for the slices of the worker's coordinator.
+func (w *Worker) GetSliceCapacity() int64 { return w.config.CacheBytes / 4 }
+
+// GetLogger returns the worker's logger.
+func (w *Worker) GetLogger() *slog.Logger { return w.logger }
 
 // GetQueryMemory returns the bytes that running queries have reserved.
 func (w *Worker) GetQueryMemory() int64 {

@@ -23,7 +23,7 @@ func newTenant(id string) tenant.Tenant {
 
 func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 	w := newTestWorker()
-	large, second, small := w.OpenQuery(newTenant("noisy"), "1", queryclient.ClassClient), w.OpenQuery(newTenant("noisy"), "2", queryclient.ClassClient), w.OpenQuery(newTenant("quiet"), "3", queryclient.ClassClient)
+	large, second, small := w.OpenQuery(newTenant("noisy"), "1"), w.OpenQuery(newTenant("noisy"), "2"), w.OpenQuery(newTenant("quiet"), "3")
 	require.NoError(t, large.Budget().Reserve(2400))
 	require.Equal(t, queryclient.CodeMemoryLimit, apierror.From(large.Budget().Reserve(1)).Code)
 	require.Equal(t, CodeMemoryExhausted, apierror.From(second.Budget().Reserve(1)).Code)
@@ -36,7 +36,7 @@ func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 }
 
 func TestThreadReleasesItsSlotOnPanicAndDuringIO(t *testing.T) {
-	query := newTestWorker().OpenQuery(newTenant("a"), "1", queryclient.ClassClient)
+	query := newTestWorker().OpenQuery(newTenant("a"), "1")
 	defer query.Close()
 	thread := query.NewThread()
 	require.Equal(t, CodePanic, apierror.From(thread.Run(t.Context(), func() error { panic("injected") })).Code)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,11 +24,12 @@ import (
 // Cluster is a set of query workers named "worker-0", "worker-1" and so on, with a gateway's client.
 type Cluster struct {
 	*queryclient.Client
+	startWorker func(name string, usesCheckpoints func() bool) *coordinator.Coordinator
+
+	mutex        sync.Mutex // guards the fields below
 	workers      map[string]*worker.Worker
 	coordinators map[string]*coordinator.Coordinator
-
-	mutex  sync.Mutex // guards faults
-	faults map[string]Fault
+	faults       map[string]Fault
 }
 
 // Fault runs before each call to a node. It may block; its error fails the call.
@@ -44,20 +47,30 @@ func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluste
 	}
 	view := clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: nodes})
 	getView := func() *clusterview.View { return view }
-	for _, node := range nodes {
+	c.startWorker = func(name string, usesCheckpoints func() bool) *coordinator.Coordinator {
 		registry := prometheus.NewRegistry()
-		c.workers[node.Name] = worker.New(config, storage.Store, slog.New(slog.DiscardHandler), registry)
-		c.coordinators[node.Name] = coordinator.New(coordinator.Dependencies{
-			Name:     node.Name,
-			Worker:   c.workers[node.Name],
-			Catalog:  storage,
-			Router:   routing.NewRouter(getView, c.applyFault),
-			SendTask: c.sendTask,
-			Metrics:  registry,
+		w := worker.New(config, storage.Store, slog.New(slog.DiscardHandler), registry)
+		started := coordinator.New(coordinator.Dependencies{
+			Name: name, Worker: w, Catalog: storage, Router: routing.NewRouter(getView, c.applyFault), SendTask: c.sendTask,
+			UsesCheckpoints: usesCheckpoints, Metrics: registry,
 		})
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.workers[name], c.coordinators[name] = w, started
+		return started
+	}
+	for _, node := range nodes {
+		c.startWorker(node.Name, nil)
 	}
 	c.Client = &queryclient.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery, SendStatus: c.sendStatus}
 	return c
+}
+
+// ReplaceWorkers replaces each worker by an empty one, which keeps checkpoints until ctx ends.
+func (c *Cluster) ReplaceWorkers(ctx context.Context) {
+	for _, name := range slices.Collect(maps.Keys(c.workers)) {
+		go c.startWorker(name, func() bool { return true }).KeepCheckpoints(ctx)
+	}
 }
 
 // SetFault installs the fault of a node; nil removes it.
@@ -68,7 +81,11 @@ func (c *Cluster) SetFault(name string, fault Fault) {
 }
 
 // GetWorker returns the worker with the given name.
-func (c *Cluster) GetWorker(name string) *worker.Worker { return c.workers[name] }
+func (c *Cluster) GetWorker(name string) *worker.Worker {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.workers[name]
+}
 
 // SumQueryMemory returns the memory that queries have reserved on all workers.
 func (c *Cluster) SumQueryMemory() (byteCount int64) {
@@ -106,5 +123,5 @@ func (c *Cluster) sendTask(ctx context.Context, node routing.Node, request *work
 	if err := c.applyFault(ctx, node); err != nil {
 		return nil, err
 	}
-	return c.workers[node.Name].RunTask(ctx, request)
+	return c.GetWorker(node.Name).RunTask(ctx, request)
 }

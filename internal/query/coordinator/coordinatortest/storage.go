@@ -42,7 +42,9 @@ type Storage struct {
 	snapshot int64
 	// liveFiles is the current snapshot; committedFiles also has the files that compaction replaced, and not its outputs.
 	liveFiles, committedFiles map[packmeta.Stream][]catalogclient.File
-	replacements              map[packmeta.Stream][]catalogclient.Replacement
+	history                   catalogclient.TableHistory
+	// Listings after a snapshot below commitsFloor are incomplete.
+	commitsFloor int64
 }
 
 // NewStorage returns an empty storage at snapshot 1.
@@ -51,7 +53,7 @@ func NewStorage() *Storage {
 	return &Storage{
 		Store: store, Backends: backends, snapshot: 1,
 		liveFiles: map[packmeta.Stream][]catalogclient.File{}, committedFiles: map[packmeta.Stream][]catalogclient.File{},
-		replacements: map[packmeta.Stream][]catalogclient.Replacement{},
+		history: catalogclient.TableHistory{Epoch: 1},
 	}
 }
 
@@ -72,9 +74,16 @@ func (s *Storage) Commit(t testing.TB, stream packmeta.Stream, events []batch.Ev
 // Compact replaces the stream's files with their merge, and returns them. It does not delete their objects.
 func (s *Storage) Compact(t testing.TB, stream packmeta.Stream) []catalogclient.File {
 	t.Helper()
+	replaced := s.GetFiles(stream)
+	s.CompactFiles(t, stream, replaced)
+	return replaced
+}
+
+// CompactFiles is Compact for some of the stream's files.
+func (s *Storage) CompactFiles(t testing.TB, stream packmeta.Stream, replaced []catalogclient.File) {
+	t.Helper()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	replaced := s.liveFiles[stream]
 	inputs := make([]segment.Input, len(replaced))
 	for i, file := range replaced {
 		data, err := s.Store.ReadRange(t.Context(), objstore.Object{Name: file.Object}, file.Offset, file.Size)
@@ -85,10 +94,16 @@ func (s *Storage) Compact(t testing.TB, stream packmeta.Stream) []catalogclient.
 	result, err := new(segment.Merger).Merge(t.Context(), &output, inputs, segment.MergeOptions{})
 	require.NoError(t, err)
 	merged := s.uploadLocked(t, output.Bytes(), result.Output)
-	merged.OldestRevision, merged.NewestRevision = replaced[0].OldestRevision, replaced[len(replaced)-1].NewestRevision
-	s.liveFiles[stream] = []catalogclient.File{merged}
-	s.replacements[stream] = append(s.replacements[stream], catalogclient.Replacement{Inputs: replaced, Outputs: slices.Clip(s.liveFiles[stream])})
-	return replaced
+	merged.OldestRevision = merged.Revision
+	for _, file := range replaced {
+		merged.OldestRevision, merged.NewestRevision = min(merged.OldestRevision, file.OldestRevision), max(merged.NewestRevision, file.NewestRevision)
+		s.removeLocked(stream, file)
+	}
+	s.liveFiles[stream] = append(s.liveFiles[stream], merged)
+}
+
+func (s *Storage) removeLocked(stream packmeta.Stream, removed catalogclient.File) {
+	s.liveFiles[stream] = slices.DeleteFunc(slices.Clone(s.liveFiles[stream]), func(file catalogclient.File) bool { return file.ID() == removed.ID() })
 }
 
 // GetFiles returns the stream's current files.
@@ -113,17 +128,8 @@ func (s *Storage) ReportLostIndex(_ context.Context, lost catalogclient.LostInde
 	return nil
 }
 
-// PinCommits implements coordinator.Catalog. No commit is ever forgotten, so it only sets LastPin.
+// PinCommits implements coordinator.Catalog. It only sets LastPin.
 func (s *Storage) PinCommits(_ context.Context, pin catalogclient.Pin) { s.LastPin.Store(&pin) }
-
-// ListReplacements implements coordinator.Catalog.
-func (s *Storage) ListReplacements(_ context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.replacements[request.Stream]), func(replacement catalogclient.Replacement) bool {
-		return replacement.Outputs[0].Revision <= request.AfterSnapshot
-	}), nil
-}
 
 func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) catalogclient.File {
 	s.snapshot++
@@ -143,12 +149,12 @@ func DescribeFile(object objstore.Object, offset int64, info segment.Info) catal
 	}
 }
 
-// AddFile adds a file that the caller has uploaded.
+// AddFile adds a file that the caller has uploaded or expired. No writer commits it, so the epoch of every table advances.
 func (s *Storage) AddFile(stream packmeta.Stream, file catalogclient.File) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshot++
-	file.Revision = s.snapshot
+	file.Revision, s.history = s.snapshot, catalogclient.TableHistory{Epoch: s.snapshot}
 	s.liveFiles[stream] = append(s.liveFiles[stream], file)
 }
 
@@ -167,7 +173,8 @@ func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListReque
 	if request.AfterSnapshot != 0 {
 		files = s.committedFiles[stream]
 	}
-	listing := &catalogclient.Listing{Snapshot: s.snapshot, TotalFileCount: len(files), Lag: s.Lag, IsStale: s.IsStale}
+	listing := &catalogclient.Listing{Snapshot: s.snapshot, TotalFileCount: len(files), Lag: s.Lag, IsStale: s.IsStale, History: s.history}
+	listing.IsIncomplete = request.AfterSnapshot != 0 && request.AfterSnapshot < s.commitsFloor
 	listing.Files = slices.DeleteFunc(slices.Clone(files), func(file catalogclient.File) bool {
 		return file.MaxTime < request.Start || file.MinTime >= request.End || file.Revision <= request.AfterSnapshot
 	})
@@ -180,10 +187,42 @@ func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListReque
 	return listing, nil
 }
 
+// ListAll implements coordinator.Catalog.
+func (s *Storage) ListAll(ctx context.Context, requests []catalogclient.ListRequest) (listings []*catalogclient.Listing, err error) {
+	listings = make([]*catalogclient.Listing, len(requests))
+	for index := 0; index < len(requests) && err == nil; index++ {
+		listings[index], err = s.ListFiles(ctx, requests[index])
+	}
+	return listings, err
+}
+
 // ExpireOldestFile removes the stream's first file, as retention would.
 func (s *Storage) ExpireOldestFile(stream packmeta.Stream) {
+	s.ExpireFile(stream, s.GetFiles(stream)[0])
+}
+
+// ExpireFile removes a file of the stream.
+func (s *Storage) ExpireFile(stream packmeta.Stream, file catalogclient.File) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshot++
-	s.liveFiles[stream] = s.liveFiles[stream][1:]
+	s.removeLocked(stream, file)
+	s.history.Expiries = append(slices.DeleteFunc(slices.Clone(s.history.Expiries), func(expiry catalogclient.Expiry) bool {
+		return expiry.NewestRevision <= file.NewestRevision
+	}), catalogclient.Expiry{Snapshot: s.snapshot, NewestRevision: file.NewestRevision})
+}
+
+// ForgetCommits makes the listings after earlier snapshots incomplete.
+func (s *Storage) ForgetCommits() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitsFloor = s.snapshot
+}
+
+// Restore replaces the stream's files by those of a backup, in a new epoch.
+func (s *Storage) Restore(stream packmeta.Stream, files []catalogclient.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshot++
+	s.liveFiles[stream], s.history, s.commitsFloor = files, catalogclient.TableHistory{Epoch: s.snapshot}, s.snapshot
 }

@@ -45,6 +45,8 @@ type RowGroup struct {
 	referencedRanges []segment.Range
 	// isOneGroup is set if every row belongs to the query's only group.
 	isOneGroup bool
+	// sharedSelection is nil before ShareFields.
+	sharedSelection []uint32
 }
 
 func (g *RowGroup) getMetadata() *segment.RowGroup { return &g.footer.RowGroups[g.index] }
@@ -241,6 +243,8 @@ func getPresentRows(decoded *segment.Vector) []uint32 {
 func (g *RowGroup) LoadVector(leaf *plan.Expression, selection []uint32) *vector.Vector {
 	if leaf.Operation == plan.AnyField {
 		return g.searchAllFields(leaf, selection)
+	} else if g.sharedSelection != nil {
+		return g.loadSharedField(leaf.Name, selection)
 	}
 	field, found := g.Fields[leaf.Name]
 	if !found {

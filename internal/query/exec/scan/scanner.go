@@ -41,14 +41,15 @@ func (s *Scanner) FilterRowGroup(ctx context.Context, w *vector.Workspace, foote
 	g.indexes = pruner{Workspace: w, footer: footer, source: source}
 	f := &vector.Frame{Workspace: w, Input: g, Selection: vector.IdentityCodes[:metadata.RowCount]}
 	isCut := !needed.Contains(GetTimeRange(metadata))
-	g.isOneGroup = !isCut && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
+	isDivided := s.Plan.Grid.Divides(GetTimeRange(metadata))
+	g.isOneGroup = !isCut && !isDivided && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
 	filter := s.Plan.Filter
 	w.WaitWithoutScratch(func() {
 		if !s.DisableIndexes {
 			filter = g.simplifyFilter(filter)
 		}
 		filter = g.orderFilter(filter, isCut)
-		s.fetchFilterColumns(g, filter)
+		s.fetchFilterColumns(g, filter, isDivided)
 	})
 	for _, predicate := range filter {
 		switch {
@@ -81,9 +82,12 @@ func (g *RowGroup) orderFilter(filter []*plan.Expression, isCut bool) []*plan.Ex
 	return slices.SortedStableFunc(slices.Values(filter), func(a, b *plan.Expression) int { return cmp.Compare(costs[a], costs[b]) })
 }
 
-// fetchFilterColumns fetches what decides which rows are needed, and sets g.OutputRanges.
-func (s *Scanner) fetchFilterColumns(g *RowGroup, filter []*plan.Expression) {
+// fetchFilterColumns fetches what decides which rows are needed, and sets g.OutputRanges. isDivided adds _time to those.
+func (s *Scanner) fetchFilterColumns(g *RowGroup, filter []*plan.Expression, isDivided bool) {
 	var first, rest []segment.Range
+	if isDivided {
+		rest = g.appendRanges(rest, eventTime)
+	}
 	for _, predicate := range filter {
 		first = g.appendRanges(first, predicate)
 	}

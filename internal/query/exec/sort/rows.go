@@ -73,6 +73,14 @@ func (c *RowCollector) RestrictRange(needed plan.TimeRange) plan.TimeRange {
 	return needed
 }
 
+// FindCutoff returns the exact time of the last row that a plan with a TimeOrder retains, or nil if it has fewer rows.
+func (c *RowCollector) FindCutoff() *int64 {
+	if c.compact(); c.totalCount < c.RetainedCount || len(c.rows) == 0 {
+		return nil
+	}
+	return new(c.getTime(c.getKey(&c.rows[len(c.rows)-1])))
+}
+
 // ReleaseRows drops the rows. It does not change the memory account.
 func (c *RowCollector) ReleaseRows() { c.rows, c.threshold, c.store = nil, nil, rowStore{} }
 
@@ -186,6 +194,15 @@ func (c *RowCollector) compareKeys(a, b []byte) int {
 // isNeeded reports whether key is between the cursor and the threshold.
 func (c *RowCollector) isNeeded(key []byte) bool {
 	return (c.plan.Cursor == nil || c.plan.MatchesCursor(key)) && (c.threshold == nil || bytes.Compare(key, c.threshold) <= 0)
+}
+
+// isInTimeRange lets a plan with a TimeOrder merge the rows of a wider range.
+func (c *RowCollector) isInTimeRange(key []byte) bool {
+	if c.plan.TimeOrder == plan.Unordered || c.plan.Input != nil {
+		return true
+	}
+	time := c.getTime(key)
+	return c.plan.TimeRange.Min <= time && time <= c.plan.TimeRange.Max
 }
 
 func (c *RowCollector) addRow(row resultRow) {
@@ -365,7 +382,7 @@ func (c *RowCollector) Merge(w *vector.Workspace, partial queryresult.Partial) {
 		}
 		for in := codec.OpenPiece(w, piece); len(in.Data) > 0; {
 			count, keySize, data := in.ReadIndex(math.MaxInt64>>16), in.ReadCount(), in.ReadBytes()
-			if in.Require(count > 0 && keySize >= rowHashSize && keySize <= len(data)); c.isNeeded(data[:keySize]) {
+			if in.Require(count > 0 && keySize >= rowHashSize && keySize <= len(data)); c.isNeeded(data[:keySize]) && c.isInTimeRange(data[:keySize]) {
 				offset := len(piece) - len(in.Data) - len(data)
 				c.addRow(resultRow{storedRow{uint32(index), uint32(offset), uint32(keySize), uint32(len(data) - keySize)}, int64(count), getPrefix(data)})
 				addedSize += int64(len(data))

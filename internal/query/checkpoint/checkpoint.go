@@ -1,0 +1,129 @@
+// Package checkpoint names, lists and expires the objects in which query workers keep the partial results of repeated queries.
+package checkpoint
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// Prefix starts the name of every checkpoint.
+	Prefix = "checkpoints/"
+	// MaxAge is how long a checkpoint is kept, and how long it keeps state that no query has read. So expired events leave within a day.
+	MaxAge = 12 * time.Hour
+	// keptCount is the number of a tenant's checkpoints that a sweep keeps. Two workers coordinate a tenant during a failover.
+	keptCount = 2
+	// slowListingDelay is how long a listing waits for the other endpoints after the first has answered.
+	slowListingDelay = 250 * time.Millisecond
+)
+
+// Object is one checkpoint.
+type Object struct {
+	objstore.Object
+	Size      int64
+	Owner     tenant.Ref
+	CreatedAt time.Time
+}
+
+// GetTenantPrefix returns the start of the names of owner's checkpoints.
+func GetTenantPrefix(owner tenant.Ref) string {
+	return fmt.Sprintf("%s%s/%d/", Prefix, owner.ID, owner.Incarnation)
+}
+
+// NewName returns a unique name. The names of a tenant sort by now.
+func NewName(owner tenant.Ref, now time.Time) string {
+	return fmt.Sprintf("%s%016x-%s", GetTenantPrefix(owner), now.UnixMilli(), rand.Text())
+}
+
+// ParseName reports false for a name that NewName did not return.
+func ParseName(name string) (object Object, isValid bool) {
+	parts := strings.Split(strings.TrimPrefix(name, Prefix), "/")
+	if len(parts) != 3 {
+		return object, false
+	}
+	timeText, _, _ := strings.Cut(parts[2], "-")
+	incarnation, incarnationErr := strconv.ParseUint(parts[1], 10, 64)
+	milliseconds, timeErr := strconv.ParseInt(timeText, 16, 64)
+	object.Name, object.Owner, object.CreatedAt = name, tenant.Ref{ID: parts[0], Incarnation: incarnation}, time.UnixMilli(milliseconds)
+	return object, incarnationErr == nil && timeErr == nil
+}
+
+// List returns the checkpoints with the given prefix by tenant, newest first. It fails only if no endpoint answers.
+func List(ctx context.Context, store *objstore.Store, prefix string) (map[tenant.Ref][]Object, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type listing struct {
+		objects []Object
+		err     error
+	}
+	locations := store.Locations()
+	listings := make(chan listing, len(locations))
+	for _, location := range locations {
+		go func() {
+			objects, err := listLocation(ctx, store, location, prefix)
+			listings <- listing{objects, err}
+		}()
+	}
+	var all []Object
+	var errs []error
+	for range locations {
+		if listed := <-listings; listed.err != nil {
+			errs = append(errs, listed.err)
+		} else {
+			all = append(all, listed.objects...)
+			time.AfterFunc(slowListingDelay, cancel)
+		}
+	}
+	if len(errs) == len(locations) {
+		return nil, errors.Join(errs...)
+	}
+	return groupByTenant(all), nil
+}
+
+func listLocation(ctx context.Context, store *objstore.Store, location, prefix string) (objects []Object, err error) {
+	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
+		if object, isValid := ParseName(info.Name); isValid {
+			object.Size, object.Locations = info.Size, []string{location}
+			objects = append(objects, object)
+		}
+		return nil
+	})
+	return objects, err
+}
+
+// groupByTenant joins the copies of each object.
+func groupByTenant(copies []Object) map[tenant.Ref][]Object {
+	slices.SortFunc(copies, func(a, b Object) int { return strings.Compare(b.Name, a.Name) })
+	groups := map[tenant.Ref][]Object{}
+	for _, object := range copies {
+		if group := groups[object.Owner]; len(group) > 0 && group[len(group)-1].Name == object.Name {
+			group[len(group)-1].Locations = append(group[len(group)-1].Locations, object.Locations...)
+		} else {
+			groups[object.Owner] = append(group, object)
+		}
+	}
+	return groups
+}
+
+// ListObsolete returns the names of the checkpoints at location that are superseded, older than MaxAge, or of a deleted tenant.
+// A wrong clock can only cost a scan, or keep a checkpoint for twice MaxAge.
+func ListObsolete(ctx context.Context, store *objstore.Store, location string, isDeleted func(tenant.Ref) bool) (names []string, err error) {
+	objects, err := listLocation(ctx, store, location, Prefix)
+	for owner, group := range groupByTenant(objects) {
+		for index, object := range group {
+			if index >= keptCount || time.Since(object.CreatedAt).Abs() > MaxAge || isDeleted(owner) {
+				names = append(names, object.Name)
+			}
+		}
+	}
+	return names, err
+}

@@ -1,0 +1,173 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+const (
+	// maxSlicedAttempts is the number of snapshots on which a statement of several scans is tried with slices.
+	maxSlicedAttempts = 4
+	// fillRetryDelay follows a refusal of the scan queue. A fill waits where a client's scan would get 429.
+	fillRetryDelay = time.Second
+)
+
+// KeepCheckpoints writes the checkpoints of the coordinator's slices, and follows those of other workers, until ctx ends.
+func (c *Coordinator) KeepCheckpoints(ctx context.Context) { c.slices.Run(ctx) }
+
+// openWindow sets e.window, once. It stays nil if the query bypasses slices.
+func (e *execution) openWindow(ctx context.Context) {
+	if request := e.request; !e.bypassesSlices && !request.NoCache && !request.IsTail && request.AfterSnapshot == 0 && request.UntilSnapshot == 0 && e.window == nil {
+		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan)
+	}
+}
+
+func (e *execution) hasSlices() bool {
+	return e.window != nil && e.window.IsRepeated && !e.window.IsBypassed
+}
+
+// listFirstStage lists the files of e.plan. If slices answer the statement's only scan, it returns an empty listing for readSlices
+// to complete, since a refresh needs few of the files.
+func (e *execution) listFirstStage(ctx context.Context) (*catalogclient.Listing, error) {
+	if !e.hasStages() && len(e.plan.WarningScans) == 0 {
+		if e.openWindow(ctx); e.hasSlices() {
+			return &catalogclient.Listing{}, nil
+		}
+	}
+	return e.coordinator.listFiles(ctx, e.request, e.plan)
+}
+
+// readSlices is scanFiles for a repeated query. If it returns no response and no error, listing is complete and needs a scan.
+func (e *execution) readSlices(ctx context.Context, listing *catalogclient.Listing) (*queryclient.Response, error) {
+	if e.openWindow(ctx); !e.hasSlices() {
+		return nil, nil
+	}
+	result, err := e.window.Read(ctx, e.newSliceRequest(ctx, listing.Snapshot))
+	if err == nil {
+		var response *queryclient.Response
+		if response, err = e.finalizeSlices(ctx, result); err == nil && listing.Snapshot == 0 {
+			*listing = result.Listing
+		}
+		if !errors.Is(err, codec.ErrMalformedPartial) {
+			return response, err
+		}
+		e.window.Discard()
+	} else if !errors.Is(err, timeslice.ErrUnavailable) {
+		return nil, err
+	}
+	if e.stats = (queryresult.Stats{}); listing.Snapshot != 0 {
+		return nil, nil
+	}
+	complete, err := e.coordinator.listFiles(ctx, e.request, e.plan)
+	if err == nil {
+		*listing = *complete
+	}
+	return nil, err
+}
+
+func (e *execution) finalizeSlices(ctx context.Context, result *timeslice.Result) (*queryclient.Response, error) {
+	e.stats = result.Stats
+	e.query.SetPriority(worker.ComputeDueTime(0), true)
+	e.executor = e.thread.NewExecutor(e.plan)
+	defer e.executor.Close()
+	if err := e.mergePartials(ctx, result.Partials); err != nil {
+		return nil, err
+	}
+	return e.finalizeResult(ctx, &result.Listing, result.HasFiles)
+}
+
+func (e *execution) mergePartials(ctx context.Context, partials []queryresult.Partial) error {
+	return e.thread.Run(ctx, func() error {
+		for _, partial := range partials {
+			if err := e.executor.Merge(partial); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timeslice.Request {
+	// A fill outlives e, so it gets a copy without the query's resources.
+	template := execution{coordinator: e.coordinator, request: new(*e.request), plan: e.plan, tenant: e.tenant, progress: e.progress, isRepeated: true}
+	limits := e.request.Tenant.Limits
+	request := timeslice.Request{
+		Tenant: e.request.Tenant, Plan: e.plan, AllowStale: e.request.AllowStale, MinSnapshot: e.request.MinSnapshot, Snapshot: snapshot,
+		Scan: template.scanJob, ExpectFiles: e.progress.expectFiles,
+		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: waitingPerSlot * (limits.QueryConcurrency + 1),
+	}
+	if e.publishesPartials() {
+		request.Preview = func(covered plan.TimeRange, partials []queryresult.Partial) { e.previewSlices(ctx, covered, partials) }
+	}
+	return request
+}
+
+// previewSlices publishes the answer over covered. An expression may fail over some of the rows only, so it ignores errors.
+func (e *execution) previewSlices(ctx context.Context, covered plan.TimeRange, partials []queryresult.Partial) {
+	if !e.progress.isPartialDue() {
+		return
+	}
+	e.executor = e.thread.NewExecutor(e.plan)
+	defer e.executor.Close()
+	if e.mergePartials(ctx, partials) != nil || e.executor.GetMemorySize() > maxPreviewedStateBytes {
+		return
+	}
+	_ = e.thread.Run(ctx, func() error {
+		result, err := e.executor.Preview()
+		if err == nil {
+			e.progress.publishPartial(result, &covered)
+		}
+		return err
+	})
+}
+
+// scanJob implements timeslice.Request.Scan with a copy of the execution.
+func (e execution) scanJob(ctx context.Context, job timeslice.Job) (scanned []queryresult.Slice, _ queryresult.Stats, err error) {
+	e.request, e.plan, job.Files = new(*e.request), e.plan.WithGrid(job.Grid), slices.Clone(job.Files)
+	e.request.Query.Grid = job.Grid
+	defer e.openQuery()()
+	defer e.query.RecoverPanic(&err)
+	if e.query.SetPriority(worker.ComputeDueTime(0), job.IsRefresh); !e.defersIndexes() {
+		if job.Files, err = e.excludeFiles(ctx, job.Files); err != nil {
+			return nil, e.stats, err
+		}
+	}
+	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(job.Files))
+	if e.query.SetPriority(e.dueTime, job.IsRefresh); !job.IsRefresh {
+		release, err := e.query.AdmitScan(ctx)
+		for apierror.HasCode(err, worker.CodeScanQueueFull) && retry.Sleep(ctx, fillRetryDelay) {
+			release, err = e.query.AdmitScan(ctx)
+		}
+		if err != nil {
+			return nil, e.stats, err
+		}
+		defer release()
+	}
+	e.executor = e.thread.NewExecutor(e.plan)
+	defer e.executor.Close()
+	e.trackFiles(job.Files)
+	if _, err = e.runSchedules(ctx, job.Files, job.IsRefresh); err == nil {
+		err = e.findExcludedFields(ctx)
+	}
+	if err != nil {
+		return nil, e.stats, err
+	}
+	e.scanProgress.finishSkippedFiles()
+	err = e.thread.Run(ctx, func() (err error) {
+		scanned, err = e.executor.EncodeSlices()
+		return err
+	})
+	return scanned, e.stats, err
+}

@@ -1,0 +1,150 @@
+package timeslice
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// docs/formats/slices.md describes the format.
+const (
+	checkpointVersion = 1
+	checksumSize      = 4
+)
+
+var errMalformedCheckpoint = errors.New("the checkpoint is malformed")
+
+// storedCheckpoint is the body of a checkpoint. All stored types are CBOR arrays.
+type storedCheckpoint struct {
+	_        struct{} `cbor:",toarray"`
+	Identity string
+	Windows  []storedWindow
+}
+
+type storedWindow struct {
+	_                 struct{} `cbor:",toarray"`
+	Key               plan.CacheKey
+	Bounds            [2]int64
+	UsedAt, UpdatedAt int64
+	Cutoff            *int64
+	FieldBounds       map[int][2]int64
+	// Each span is its bounds, width and snapshot.
+	Spans  [][4]int64
+	Leaves []storedLeaf
+}
+
+type storedLeaf struct {
+	_              struct{} `cbor:",toarray"`
+	Bounds         [2]int64
+	OldestRevision int64
+	Pieces         [][]byte
+}
+
+// savedWindow is a window without its place in a store.
+type savedWindow struct {
+	key    plan.CacheKey
+	bounds plan.TimeRange
+	usedAt time.Time
+	set    *sliceSet
+}
+
+// formatIdentity names all that the meaning of a window depends on, besides its key. The nonce tells clusters apart.
+func formatIdentity(engineVersion string, owner tenant.Tenant) string {
+	return fmt.Sprintf("%s %s %d %s", engineVersion, owner.ID, owner.Incarnation, owner.Nonce)
+}
+
+func storeRange(bounds plan.TimeRange) [2]int64 { return [2]int64{bounds.Min, bounds.Max} }
+
+func loadRange(stored [2]int64) plan.TimeRange { return plan.TimeRange{Min: stored[0], Max: stored[1]} }
+
+func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
+	body := storedCheckpoint{Identity: identity}
+	for _, w := range windows {
+		stored := storedWindow{
+			Key: w.key, Bounds: storeRange(w.bounds), UsedAt: w.usedAt.UnixNano(), UpdatedAt: w.set.updatedAt, Cutoff: w.set.cutoff, FieldBounds: map[int][2]int64{},
+		}
+		for index, bounds := range w.set.fieldBounds {
+			stored.FieldBounds[index] = storeRange(bounds)
+		}
+		for _, covered := range w.set.spans {
+			stored.Spans = append(stored.Spans, [4]int64{covered.Min, covered.Max, covered.Width, covered.Snapshot})
+		}
+		for _, leaf := range w.set.leaves {
+			pieces := make([][]byte, len(leaf.Partial))
+			for index, piece := range leaf.Partial {
+				pieces[index] = piece
+			}
+			stored.Leaves = append(stored.Leaves, storedLeaf{Bounds: storeRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Pieces: pieces})
+		}
+		body.Windows = append(body.Windows, stored)
+	}
+	encoded, err := cbor.Marshal(body)
+	data := slices.Concat([]byte{checkpointVersion}, encoded, make([]byte, checksumSize))
+	binary.LittleEndian.PutUint32(data[len(data)-checksumSize:], crc32c.Checksum(data[:len(data)-checksumSize]))
+	return data, err
+}
+
+// decodeCheckpoint returns no window if the checkpoint is intact but has another version or identity.
+func decodeCheckpoint(data []byte, identity string) (windows []savedWindow, err error) {
+	end := len(data) - checksumSize
+	if end < 1 || binary.LittleEndian.Uint32(data[end:]) != crc32c.Checksum(data[:end]) {
+		return nil, fmt.Errorf("%w: the checksum of its %d bytes does not match", errMalformedCheckpoint, len(data))
+	}
+	var body storedCheckpoint
+	if data[0] != checkpointVersion {
+		return nil, nil
+	} else if err := cbor.Unmarshal(data[1:end], &body); err != nil || body.Identity != identity {
+		return nil, err
+	}
+	for _, stored := range body.Windows {
+		set := &sliceSet{updatedAt: stored.UpdatedAt, cutoff: stored.Cutoff, fieldBounds: map[int]plan.TimeRange{}}
+		for index, bounds := range stored.FieldBounds {
+			set.fieldBounds[index] = loadRange(bounds)
+		}
+		for _, covered := range stored.Spans {
+			set.spans = append(set.spans, span{plan.GridSpan{TimeRange: loadRange([2]int64(covered[:2])), Width: covered[2]}, covered[3]})
+		}
+		for _, leaf := range stored.Leaves {
+			partial := make(queryresult.Partial, len(leaf.Pieces))
+			for index, piece := range leaf.Pieces {
+				partial[index] = piece
+			}
+			set.leaves = append(set.leaves, newSlice(queryresult.Slice{Bounds: loadRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Partial: partial}))
+		}
+		if !set.isWellFormed() {
+			return nil, fmt.Errorf("%w: the spans and leaves of plan %x are inconsistent", errMalformedCheckpoint, stored.Key)
+		}
+		windows = append(windows, savedWindow{key: stored.Key, bounds: loadRange(stored.Bounds), usedAt: time.Unix(0, stored.UsedAt), set: set})
+	}
+	return windows, nil
+}
+
+// isWellFormed checks the first invariant of sliceSet.
+func (s *sliceSet) isWellFormed() bool {
+	for index, covered := range s.spans {
+		if covered.Min > covered.Max || covered.Snapshot <= 0 || covered.Width != 0 && !slices.Contains(widths, covered.Width) ||
+			index > 0 && s.spans[index-1].Max >= covered.Min {
+			return false
+		}
+	}
+	previousEnd := int64(math.MinInt64)
+	for index, leaf := range s.leaves {
+		bounds, spanIndex := leaf.Bounds, s.findSpan(leaf.Bounds.Min)
+		if bounds.Min > bounds.Max || index > 0 && bounds.Min <= previousEnd || spanIndex == len(s.spans) ||
+			s.spans[spanIndex].Min > bounds.Min || !s.spans[spanIndex].GetCell(bounds.Min).Contains(bounds) {
+			return false
+		}
+		previousEnd = bounds.Max
+	}
+	return true
+}

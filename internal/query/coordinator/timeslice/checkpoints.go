@@ -1,0 +1,255 @@
+package timeslice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/checkpoint"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// checkpointInterval is the least time between the checkpoints of a tenant, and fillCheckpointInterval replaces it after a fill.
+	// A catalog lists the commits since then for three minutes.
+	checkpointInterval, fillCheckpointInterval = time.Minute, 10 * time.Second
+	// sweepInterval is how often the tenants are checked for a checkpoint that is due.
+	sweepInterval = 2 * time.Second
+	// directoryInterval is how often all checkpoints are listed. So the query of a tenant without one waits for no request.
+	directoryInterval = 20 * time.Second
+	// checkpointTimeout bounds each listing, read and write.
+	checkpointTimeout = 10 * time.Second
+	// firstDirectoryTimeout is how long the queries of a new worker wait for its first listing.
+	firstDirectoryTimeout = 2 * time.Second
+	// maxCheckpointBytes bounds the windows of one checkpoint.
+	maxCheckpointBytes = 64 << 20
+	// maxConcurrentWrites bounds the checkpoints that a worker encodes and uploads at once.
+	maxConcurrentWrites = 4
+)
+
+// checkpointState is the part of tenantWindows that tracks its checkpoints.
+type checkpointState struct {
+	// knownNames has the checkpoints that this worker has read or written, and that the directory may still name.
+	knownNames []string
+	// loaded is not nil while a checkpoint is being read, and is then closed.
+	loaded chan struct{}
+	// replacedNames are deleted after the next write.
+	replacedNames       []string
+	writtenAt           time.Time
+	hasChanged, hasFill bool
+}
+
+func (c *checkpointState) noteChange(isFill bool) {
+	c.hasChanged, c.hasFill = true, c.hasFill || isFill
+}
+
+func (c *checkpointState) addKnownNames(names ...string) {
+	const maxKnownCount = 16
+	c.knownNames = append(c.knownNames, names...)
+	c.knownNames = c.knownNames[max(len(c.knownNames)-maxKnownCount, 0):]
+}
+
+// Run writes checkpoints, follows those of other workers and drops unread windows, until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	markListed := sync.OnceFunc(func() { close(s.isDirectoryListed) })
+	defer time.AfterFunc(firstDirectoryTimeout, markListed).Stop()
+	defer markListed()
+	group.Go(func() {
+		for delay := time.Duration(0); retry.Sleep(ctx, delay); markListed() {
+			if delay = directoryInterval; !s.listDirectory(ctx) {
+				delay = sweepInterval
+			}
+		}
+	})
+	for retry.Sleep(ctx, sweepInterval) {
+		s.writeCheckpoints(ctx)
+	}
+}
+
+func (s *Store) listDirectory(ctx context.Context) (isListed bool) {
+	if s.capacity == 0 || !s.UsesCheckpoints() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.Prefix)
+	if err != nil {
+		return false
+	}
+	directory := make(map[tenant.Ref]string, len(groups))
+	for owner, objects := range groups {
+		directory[owner] = objects[0].Name
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.directory = directory
+	return true
+}
+
+// waitForCheckpoint returns once the store has the windows of owner's newest checkpoint, or has failed to read it.
+func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
+	if s.UsesCheckpoints == nil {
+		return
+	}
+	select {
+	case <-s.isDirectoryListed:
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	t := s.getTenantLocked(owner)
+	if name, exists := s.directory[owner.Ref()]; exists && t.loaded == nil && !slices.Contains(t.knownNames, name) {
+		t.addKnownNames(name)
+		t.loaded = make(chan struct{})
+		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner)
+	}
+	loaded := t.loaded
+	s.mutex.Unlock()
+	if loaded != nil {
+		select {
+		case <-loaded:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant) {
+	windows, names, err := s.readNewestCheckpoint(ctx, owner)
+	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
+		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var added []*window
+	// The windows are most recently used first.
+	for _, saved := range slices.Backward(windows) {
+		// The snapshots decide which copy of a window is newer, since the workers' clocks may differ.
+		w := findWindow(t.plans[saved.key], saved.bounds, saved.usedAt)
+		if _, snapshot := saved.set.getSnapshots(); w != nil && !slices.Contains(added, w) {
+			if _, ownSnapshot := w.set.getSnapshots(); ownSnapshot >= snapshot {
+				continue
+			}
+			s.removeWindowLocked(w)
+		}
+		w = s.addWindowLocked(t, saved.key, saved.bounds, saved.usedAt)
+		w.isRepeated, added = true, append(added, w)
+		s.publishLocked(w, saved.set)
+	}
+	t.addKnownNames(names...)
+	t.replacedNames = names
+	close(t.loaded)
+	t.loaded = nil
+}
+
+// readNewestCheckpoint returns the windows of the newest intact copy, and the names of all of owner's checkpoints.
+func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant) (windows []savedWindow, names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
+	for _, object := range groups[owner.Ref()] {
+		names = append(names, object.Name)
+	}
+	for _, object := range groups[owner.Ref()] {
+		if object.Size > 2*maxCheckpointBytes {
+			continue
+		}
+		data := make([]byte, object.Size)
+		// The first read takes the fastest copy, and the others each one in turn.
+		for index := -1; index < len(object.Locations); index++ {
+			var readErr error
+			if index < 0 {
+				readErr = s.Objects.ReadInto(ctx, object.Object, 0, data)
+			} else {
+				readErr = s.Objects.ReadCopyInto(ctx, object.Locations[index], object.Name, 0, data)
+			}
+			if readErr == nil {
+				windows, readErr = decodeCheckpoint(data, formatIdentity(s.EngineVersion, owner))
+			}
+			if readErr == nil {
+				return windows, names, nil
+			}
+			err = fmt.Errorf("checkpoint %s: %w", object.Name, readErr)
+		}
+	}
+	return nil, names, err
+}
+
+// writeCheckpoints writes those that are due, and drops the windows and the tenants that are no longer used.
+func (s *Store) writeCheckpoints(ctx context.Context) {
+	var due []*tenantWindows
+	usesCheckpoints := s.UsesCheckpoints()
+	s.mutex.Lock()
+	for owner, t := range s.tenants {
+		for t.byUse.Len() > 0 && time.Since(t.byUse.Front().Value.(*window).usedAt) > checkpoint.MaxAge {
+			s.removeWindowLocked(t.byUse.Front().Value.(*window))
+		}
+		if age := time.Since(t.writtenAt); t.byUse.Len() == 0 && t.loaded == nil {
+			delete(s.tenants, owner)
+		} else if usesCheckpoints && t.loaded == nil && (t.hasChanged && age >= checkpointInterval || t.hasFill && age >= fillCheckpointInterval) {
+			due = append(due, t)
+		}
+	}
+	s.mutex.Unlock()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentWrites)
+	for _, t := range due {
+		group.Go(func() error { return s.writeCheckpoint(ctx, t) })
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		s.Logger.Warn("write of checkpoint failed; another worker would scan the tenant's repeated queries again", "error", err)
+	}
+}
+
+func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err error) {
+	s.mutex.Lock()
+	owner, windows := t.tenant, t.listSavedWindows()
+	name, replacedNames := checkpoint.NewName(owner.Ref(), time.Now()), t.replacedNames
+	if t.hasChanged, t.hasFill = false, false; len(windows) == 0 {
+		s.mutex.Unlock()
+		return nil
+	}
+	t.writtenAt = time.Now()
+	t.addKnownNames(name)
+	s.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	data, err := encodeCheckpoint(formatIdentity(s.EngineVersion, owner), windows)
+	if err == nil {
+		_, err = s.Objects.Put(ctx, name, data)
+	}
+	s.metrics.checkpoints.WithLabelValues("write", getResultLabel(err)).Inc()
+	s.mutex.Lock()
+	if t.hasChanged = t.hasChanged || err != nil; err == nil {
+		t.replacedNames = []string{name}
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("tenant %s: %w", owner.ID, err)
+	}
+	// An endpoint that is down must not delay the next write. The controller deletes what remains.
+	ctx, cancelDeletion := context.WithTimeout(ctx, time.Second)
+	defer cancelDeletion()
+	for _, replaced := range replacedNames {
+		_ = s.Objects.Delete(ctx, replaced)
+	}
+	return nil
+}
+
+// listSavedWindows returns the windows that a checkpoint holds, most recently used first.
+func (t *tenantWindows) listSavedWindows() (windows []savedWindow) {
+	var size int64
+	for element := t.byUse.Back(); element != nil; element = element.Prev() {
+		if w := element.Value.(*window); w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
+			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size
+		}
+	}
+	return windows
+}

@@ -1,0 +1,45 @@
+package timeslice
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	updates, checkpoints               *prometheus.CounterVec
+	bypasses, evictions, invalidations prometheus.Counter
+}
+
+func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "zorvane_query_slice_" + name + "_total", Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_slice_bytes", Help: "Memory of the slices of repeated queries."}, func() float64 { return float64(s.GetSize()) })
+	return &metrics{
+		updates: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_slice_updates_total", Help: "Updates of slices, by kind (refresh, fill or division) and result (ok, restarted or failed).",
+		}, []string{"kind", "result"}),
+		checkpoints: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_slice_checkpoints_total", Help: "Checkpoints of slices, by operation (read or write) and result (ok or failed).",
+		}, []string{"operation", "result"}),
+		bypasses:      newCounter("bypasses", "Repeated queries that were set to scan their whole range, because their slices are too large."),
+		evictions:     newCounter("evictions", "Queries whose slices were evicted from memory."),
+		invalidations: newCounter("invalidations", "Updates that dropped slices after an expiry, a changed retention or a restore."),
+	}
+}
+
+func getResultLabel(err error) string {
+	if errors.Is(err, ErrSnapshotPassed) {
+		return "restarted"
+	} else if err != nil {
+		return "failed"
+	}
+	return "ok"
+}
+
+func (m *metrics) recordUpdate(kind string, err error) {
+	m.updates.WithLabelValues(kind, getResultLabel(err)).Inc()
+}

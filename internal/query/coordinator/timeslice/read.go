@@ -1,0 +1,384 @@
+package timeslice
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime/debug"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// CodeSuperseded is the code of a refresh that was dropped in favour of a newer one.
+const CodeSuperseded = "query_superseded"
+
+// abandonTimeout is how long an update continues after its last client has left. The next refresh arrives within that time.
+const abandonTimeout = time.Minute
+
+// Job is a scan of Files over the times of Grid.
+type Job struct {
+	Grid  plan.Grid
+	Files []catalogclient.File
+	// IsRefresh is false for a step of a fill.
+	IsRefresh bool
+}
+
+// Request is a query of a repeated window. Its first two functions may be called after Read has returned, and concurrently.
+type Request struct {
+	Tenant      tenant.Tenant
+	Plan        *plan.Plan
+	AllowStale  bool
+	MinSnapshot int64
+	// Snapshot, if not 0, is the only acceptable one.
+	Snapshot int64
+	// Scan returns the slices of Plan.WithGrid(job.Grid).
+	Scan func(ctx context.Context, job Job) ([]queryresult.Slice, queryresult.Stats, error)
+	// ExpectFiles reports the files of a fill when it starts.
+	ExpectFiles func([]catalogclient.File)
+
+	// ReleaseSlot lets another query of the tenant run while this one waits for a fill or for another's update.
+	ReleaseSlot func() (reacquire func())
+	// MaxWaiterCount bounds the tenant's queries that have done so.
+	MaxWaiterCount int
+	// Preview, unless nil, is called after steps of a fill with the newest times that are covered, and their partial results.
+	Preview func(covered plan.TimeRange, partials []queryresult.Partial)
+}
+
+// Result holds partial results whose merge is that of a scan of the snapshot.
+type Result struct {
+	// Listing has no Files.
+	Listing  catalogclient.Listing
+	Partials []queryresult.Partial
+	Stats    queryresult.Stats
+	// HasFiles reports whether the range may have a file, so that Stats.PresentFields has a meaning.
+	HasFiles bool
+}
+
+// updateState is the part of a window that lets one update run at a time.
+type updateState struct {
+	// lock has an element while an update runs, and cancelUpdate then ends it.
+	lock         chan struct{}
+	cancelUpdate context.CancelFunc
+	// stepped is closed and replaced after each step of a fill.
+	stepped     chan struct{}
+	clientCount int
+	// abandonTimer runs while an update has no client.
+	abandonTimer *time.Timer
+	isDividing   bool
+}
+
+func newUpdateState() updateState {
+	return updateState{lock: make(chan struct{}, 1), stepped: make(chan struct{})}
+}
+
+// waiter is a query that holds none of its tenant's slots.
+type waiter struct {
+	window     *window
+	superseded chan struct{}
+	element    *list.Element
+	reacquire  func()
+}
+
+type outcome struct {
+	result *Result
+	err    error
+}
+
+// Read updates the window, after any update that is running. That work is done once for all queries that wait, and outlives them.
+func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
+	s, lock := w.store, w.window.lock
+	var waiting *waiter
+	w.addClient()
+	defer func() { w.removeClient(ctx, waiting) }()
+	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
+	startUpdate := func() {
+		updateCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		s.mutex.Lock()
+		w.window.cancelUpdate, lock = cancel, nil
+		s.mutex.Unlock()
+		go func() {
+			defer cancel()
+			tuning.GrowStack()
+			result, err := w.runUpdate(updateCtx, request, func() { close(startedFill) })
+			outcomes <- outcome{result, err}
+		}()
+	}
+	select {
+	case lock <- struct{}{}:
+		startUpdate()
+		select {
+		case done := <-outcomes:
+			return done.result, done.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-startedFill:
+		}
+	default:
+	}
+	waiting, err := w.addWaiter(request)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		s.mutex.Lock()
+		stepped := w.window.stepped
+		s.mutex.Unlock()
+		select {
+		case lock <- struct{}{}:
+			startUpdate()
+		case done := <-outcomes:
+			return done.result, done.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-waiting.superseded:
+			return nil, apierror.New(apierror.Throttled, CodeSuperseded, "a newer refresh of the query replaced this one, since %d queries of the tenant are waiting", request.MaxWaiterCount)
+		case <-stepped:
+			w.preview(request)
+		}
+	}
+}
+
+func (w *Window) addClient() {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	w.window.clientCount++
+	w.window.stopAbandonTimerLocked()
+}
+
+func (w *window) stopAbandonTimerLocked() {
+	if w.abandonTimer != nil {
+		w.abandonTimer.Stop()
+		w.abandonTimer = nil
+		w.owner.abandonedCount--
+	}
+}
+
+// addWaiter releases the query's slot. If the tenant has too many waiters, the window's oldest is dropped, or else this one.
+func (w *Window) addWaiter(request Request) (*waiter, error) {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	waiters := &w.window.owner.waiters
+	for element := waiters.Front(); waiters.Len() >= request.MaxWaiterCount; element = element.Next() {
+		if element == nil {
+			return nil, ErrUnavailable
+		} else if oldest := element.Value.(*waiter); oldest.window == w.window {
+			waiters.Remove(element)
+			close(oldest.superseded)
+			break
+		}
+	}
+	added := &waiter{window: w.window, superseded: make(chan struct{}), reacquire: request.ReleaseSlot()}
+	added.element = waiters.PushBack(added)
+	return added, nil
+}
+
+// removeClient lets a running update continue for abandonTimeout after the last client. It ends at once if an operator cancelled
+// that client, or if the tenant has as many such updates as it may run queries. waiting may be nil.
+func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	shared, t := w.window, w.window.owner
+	if waiting != nil {
+		t.waiters.Remove(waiting.element)
+		waiting.reacquire()
+	}
+	if shared.clientCount--; shared.clientCount > 0 || shared.cancelUpdate == nil {
+		return
+	}
+	if !errors.Is(context.Cause(ctx), ctx.Err()) || t.abandonedCount >= t.tenant.Limits.QueryConcurrency {
+		shared.cancelUpdate()
+		return
+	}
+	t.abandonedCount++
+	shared.abandonTimer = time.AfterFunc(abandonTimeout, shared.cancelUpdate)
+}
+
+func (w *Window) preview(request Request) {
+	if request.Preview == nil {
+		return
+	}
+	w.store.mutex.Lock()
+	set := w.window.set.clone()
+	w.store.mutex.Unlock()
+	covered := request.Plan.TimeRange
+	if len(set.spans) == 0 {
+		return
+	}
+	first := len(set.spans) - 1
+	for first > 0 && set.spans[first-1].Max+1 == set.spans[first].Min {
+		first--
+	}
+	if covered = covered.Intersect(set.spans[first].Extend(set.spans[len(set.spans)-1].TimeRange)); covered.Min > covered.Max {
+		return
+	}
+	if request.Plan.TimeOrder == plan.Unordered {
+		if set.restrictRange(covered); len(set.listGaps(covered)) > 0 {
+			return
+		}
+	}
+	request.Preview(covered, set.listPartials())
+}
+
+// runUpdate runs steps until the window covers the range of request. REQUIRES: the caller has taken the lock, which this releases.
+func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) (result *Result, err error) {
+	s, shared := w.store, w.window
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		shared.cancelUpdate = nil
+		shared.stopAbandonTimerLocked()
+		<-shared.lock
+	}()
+	defer s.recoverPanic(&err)
+	s.mutex.Lock()
+	u := &update{Request: request, store: s, owner: shared.owner, set: shared.set, bounds: request.Plan.TimeRange, maxLeafBytes: s.getMaxLeafBytesLocked(shared), onFill: onFill}
+	isBypassed := time.Now().Before(shared.bypassUntil)
+	s.mutex.Unlock()
+	if isBypassed {
+		return nil, ErrUnavailable
+	}
+	defer func() { s.metrics.recordUpdate(u.getKind(), err) }()
+	// After its first slice, a window deserves an early checkpoint even if its fill took one step.
+	wasSeed := len(u.set.leaves) <= 1 && u.set.cutoff == nil
+	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
+		if isComplete, err = u.runStep(ctx); err != nil {
+			return nil, w.classifyError(ctx, err)
+		}
+		s.mutex.Lock()
+		isKept := s.publishLocked(shared, u.set)
+		if u.stats.FilesScanned > 0 {
+			shared.owner.noteChange(u.isFill || wasSeed && len(u.set.leaves) > 2)
+		}
+		if !isComplete {
+			close(shared.stepped)
+			shared.stepped = make(chan struct{})
+		}
+		s.mutex.Unlock()
+		if !isKept && !isComplete {
+			return nil, ErrUnavailable
+		}
+	}
+	w.startDivision(ctx, u)
+	if request.Snapshot != 0 && u.listing.Snapshot != request.Snapshot {
+		return nil, ErrSnapshotPassed
+	}
+	result = &Result{Listing: u.listing, Partials: u.set.listPartials(), Stats: u.stats}
+	result.Stats.PresentFields, result.HasFiles = u.set.findFields(u.bounds)
+	return result, nil
+}
+
+func (u *update) getKind() string {
+	if u.isFill {
+		return "fill"
+	}
+	return "refresh"
+}
+
+// classifyError returns ErrUnavailable for a failure that an ordinary scan may not have, or reports better.
+func (w *Window) classifyError(ctx context.Context, err error) error {
+	switch failure := apierror.From(err); {
+	case errors.Is(err, ErrSnapshotPassed), errors.Is(err, ErrUnavailable), ctx.Err() != nil:
+		return err
+	case errors.Is(err, codec.ErrMalformedPartial):
+		w.Discard()
+	case failure.Class == apierror.Invalid, failure.Code == worker.CodeMemoryExhausted:
+		// The cells together need more memory than one table.
+		w.store.bypass(w.window)
+	case failure.Class == apierror.Unavailable, failure.Class == apierror.Throttled:
+		return err
+	}
+	return ErrUnavailable
+}
+
+// Discard drops the window's slices, after a partial result has turned out to be malformed.
+func (w *Window) Discard() {
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	w.store.publishLocked(w.window, &sliceSet{})
+}
+
+func (s *Store) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		s.Logger.Error("update of slices panicked", "panic", value, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("%w: %v", ErrUnavailable, value)
+	}
+}
+
+// startDivision replaces a wide cell by narrow ones before the start of the window cuts it, which would make a refresh scan it.
+// finished is the complete update of the window.
+func (w *Window) startDivision(ctx context.Context, finished *update) {
+	if finished.Plan.TimeOrder != plan.Unordered || finished.bounds.Min == math.MinInt64 {
+		return
+	}
+	cell, exists := findSeedToDivide(finished.set, finished.bounds)
+	if !exists && w.hasMoved {
+		cell, exists = finished.resolution.findCellToDivide(finished.set)
+	}
+	s, shared := w.store, w.window
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !exists || shared.isDividing || shared.element == nil {
+		return
+	}
+	shared.isDividing = true
+	u := &update{
+		Request: finished.Request, store: s, owner: shared.owner, set: &sliceSet{}, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
+		width: cell.Width, isFill: true,
+	}
+	u.Snapshot = 0
+	go func() {
+		s.metrics.recordUpdate("division", w.divideCell(context.WithoutCancel(ctx), u))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		shared.isDividing = false
+	}()
+}
+
+// findSeedToDivide returns the span of a first query's slice if the window ends near the present, and so is likely to slide.
+func findSeedToDivide(set *sliceSet, bounds plan.TimeRange) (cell plan.GridSpan, exists bool) {
+	now := time.Now()
+	if len(set.leaves) == 0 || addSaturating(bounds.Max, clipToPast(bounds, now)/8) < now.UnixNano() {
+		return cell, false
+	}
+	cell = set.spans[set.findSpan(set.leaves[0].Bounds.Min)].GridSpan
+	return cell, cell.Width == 0
+}
+
+// divideCell runs u without the window's lock, so that refreshes continue. The next of them advances the new leaves.
+func (w *Window) divideCell(ctx context.Context, u *update) (err error) {
+	s, shared := w.store, w.window
+	defer s.recoverPanic(&err)
+	for isComplete := false; !isComplete; {
+		if isComplete, err = u.runStep(ctx); err != nil {
+			return w.classifyError(ctx, err)
+		}
+		s.mutex.Lock()
+		isUsed := shared.element != nil && time.Since(shared.usedAt) < bypassDuration
+		s.mutex.Unlock()
+		if u.set.computeSize() > s.capacity/windowSizeDivisor {
+			s.bypass(shared)
+			return ErrUnavailable
+		} else if !isUsed {
+			return context.Canceled
+		}
+	}
+	shared.lock <- struct{}{}
+	defer func() { <-shared.lock }()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	set := shared.set.clone()
+	set.replaceRange(u.bounds, u.set)
+	s.publishLocked(shared, set)
+	shared.owner.noteChange(u.width == 0)
+	return nil
+}

@@ -1,0 +1,262 @@
+package timeslice_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/checkpoint"
+	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// countScannedRows checks the answer to request, and returns the rows that it scanned.
+func (x *testTable) countScannedRows(request *queryclient.Request) int {
+	x.t.Helper()
+	return int(x.checkQuery(request).Stats.Scan.RowsScanned)
+}
+
+// fillWindow runs the first two queries of a window.
+func (x *testTable) fillWindow(request *queryclient.Request) {
+	x.checkQuery(request)
+	x.checkQuery(request)
+}
+
+func TestAlignedRefreshScansOnlyNewRows(t *testing.T) {
+	for _, sql := range panelStatements[:12] {
+		runWithTable(t, 1, defaultConfig, func(x *testTable) {
+			x.commitHistory(time.Hour, 10, 300)
+			p := panel{sql: sql, window: 30 * time.Minute, bucket: time.Minute}
+			x.fillWindow(p.newRequest(0))
+			for step := range 20 {
+				time.Sleep(20 * time.Second)
+				x.commitEvents(30, time.Second, 9*time.Second)
+				x.commitEvents(2, time.Minute, 20*time.Minute)
+				if step%3 == 0 {
+					x.storage.CompactFiles(x.t, logs, x.storage.GetFiles(logs)[:2])
+				}
+				require.LessOrEqual(x.t, x.countScannedRows(p.newRequest(0)), 32, "step %d of %s", step, sql)
+			}
+		})
+	}
+}
+
+func TestWideCellIsDividedBeforeTheStartCutsIt(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		const window = 7 * 24 * time.Hour
+		x.commitEvents(10, 0, window)
+		x.commitEvents(500, window-time.Hour, window)
+		x.storage.ExpireOldestFile(logs)
+		x.commitEvents(10, 0, time.Hour)
+		x.fillWindow(newAlignedRequest(sumSQL, window, time.Minute))
+		var scanningCount int
+		for range 50 {
+			time.Sleep(time.Minute)
+			scanningCount += min(x.countScannedRows(newAlignedRequest(sumSQL, window, time.Minute)), 1)
+		}
+		require.LessOrEqual(x.t, scanningCount, 1, "only the first move of the start shows that it is not aligned to the cells")
+	})
+}
+
+func TestZoomReusesSlices(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(12*time.Hour, 12, 100)
+		x.fillWindow(newRequest(sumSQL, 6*time.Hour))
+		zoom := newRequest(sumSQL, 3*time.Hour)
+		zoom.Query.End = new(time.Now().Add(-2 * time.Hour).UnixNano())
+		require.Zero(x.t, x.countScannedRows(zoom))
+		require.LessOrEqual(x.t, x.countScannedRows(newRequest(sumSQL, 8*time.Hour)), 300)
+		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, 6*time.Hour)))
+	})
+}
+
+func TestExpiryInvalidatesOnlyItsSlices(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(10*time.Hour, 10, 100)
+		x.fillWindow(newRequest(sumSQL, 12*time.Hour))
+		x.storage.ExpireOldestFile(logs)
+		require.LessOrEqual(x.t, x.countScannedRows(newRequest(sumSQL, 12*time.Hour)), 100)
+	})
+}
+
+func TestNewWorkersResumeFromACheckpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb         func(*testTable)
+		maxScannedCount int
+	}{
+		"intact":           {func(*testTable) {}, 7},
+		"one corrupt copy": {func(x *testTable) { x.corruptCheckpoints(1) }, 7},
+		"corrupt":          {func(x *testTable) { x.corruptCheckpoints(2) }, 2000},
+		"compacted, and the commits are forgotten": {func(x *testTable) {
+			files := x.storage.GetFiles(logs)
+			x.storage.CompactFiles(x.t, logs, files[len(files)-2:])
+			x.storage.ForgetCommits()
+		}, 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTable(t, 1, defaultConfig, func(x *testTable) {
+				x.commitHistory(10*time.Hour, 10, 100)
+				time.Sleep(time.Minute)
+				for range 30 {
+					x.commitEvents(5, 0, 5*time.Second)
+					x.checkQuery(newAlignedRequest(sumSQL, 12*time.Hour, time.Hour))
+					time.Sleep(10 * time.Second)
+				}
+				time.Sleep(time.Minute)
+				require.Len(x.t, x.listCheckpoints(), 1)
+				x.commitEvents(7, 0, 5*time.Second)
+				test.disturb(x)
+				x.replaceWorkers()
+				scannedCount := x.countScannedRows(newAlignedRequest(sumSQL, 12*time.Hour, time.Hour))
+				require.LessOrEqual(x.t, scannedCount, test.maxScannedCount)
+				require.Greater(x.t, scannedCount, test.maxScannedCount/10)
+			})
+		})
+	}
+}
+
+func TestSingleQueriesAndUnreadWindowsLeaveNoCheckpoint(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(time.Hour, 2, 100)
+		x.checkQuery(newRequest(sumSQL, time.Hour))
+		time.Sleep(5 * time.Minute)
+		require.Empty(x.t, x.listCheckpoints())
+
+		x.checkQuery(newRequest(sumSQL, time.Hour))
+		time.Sleep(5 * time.Minute)
+		location := x.listCheckpoints()[0].Locations[0]
+		for _, test := range []struct {
+			age           time.Duration
+			isDeleted     bool
+			obsoleteCount int
+		}{{0, false, 0}, {0, true, 1}, {checkpoint.MaxAge, false, 1}} {
+			time.Sleep(test.age)
+			names, err := checkpoint.ListObsolete(x.t.Context(), x.storage.Store, location, func(tenant.Ref) bool { return test.isDeleted })
+			require.NoError(x.t, err)
+			require.Len(x.t, names, test.obsoleteCount)
+		}
+	})
+}
+
+// delayPackReads makes each read of a file take a second, and returns their count.
+func delayPackReads(x *testTable) *atomic.Int64 {
+	var readCount atomic.Int64
+	x.storage.SetHook(func(ctx context.Context, _ objstoretest.Operation, name string) error {
+		if strings.HasPrefix(name, "packs/") && retry.Sleep(ctx, time.Second) {
+			readCount.Add(1)
+		}
+		return ctx.Err()
+	})
+	return &readCount
+}
+
+func TestFillOutlivesItsClientAndIsDoneOnce(t *testing.T) {
+	timeslice.SetFirstStepRowCount(t, 100)
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		const fileCount = 20
+		x.commitHistory(10*time.Hour, fileCount, 100)
+		delayPackReads(x)
+		queryBriefly := func(request *queryclient.Request) {
+			ctx, cancel := context.WithTimeout(x.t.Context(), 500*time.Millisecond)
+			defer cancel()
+			_, err := x.cluster.Query(ctx, request)
+			assert.ErrorIs(x.t, err, context.DeadlineExceeded)
+		}
+		queryBriefly(newRequest(sumSQL, 12*time.Hour))
+		var group sync.WaitGroup
+		for range 5 {
+			group.Go(func() { queryBriefly(newRequest(sumSQL, 12*time.Hour)) })
+		}
+		group.Wait()
+		time.Sleep(5 * time.Second)
+		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, time.Hour)), "the newest slices are filled first")
+		time.Sleep(40 * time.Second)
+		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, 12*time.Hour)))
+	})
+}
+
+func TestWaitingRefreshesHoldNoSlotAndTheOldestAreSuperseded(t *testing.T) {
+	timeslice.SetFirstStepRowCount(t, 100)
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		const maxWaiterCount, refreshCount = 16, 20
+		newLimitedRequest := func(sql string) *queryclient.Request {
+			request := newRequest(sql, 5*time.Hour)
+			request.Tenant.Limits.QueryConcurrency, request.NoReadCache = 1, true
+			return request
+		}
+		x.commitHistory(10*time.Hour, 20, 100)
+		x.checkQuery(newLimitedRequest(sumSQL))
+		time.Sleep(10 * time.Minute)
+		delayPackReads(x)
+		var group sync.WaitGroup
+		errs, scannedCount := make([]error, refreshCount), atomic.Int64{}
+		for index := range errs {
+			group.Go(func() {
+				var response *queryclient.Response
+				if response, errs[index] = x.cluster.Query(x.t.Context(), newLimitedRequest(sumSQL)); errs[index] == nil {
+					scannedCount.Add(response.Stats.Scan.RowsScanned)
+				}
+			})
+			synctest.Wait()
+		}
+		start := time.Now()
+		_, err := x.cluster.Query(x.t.Context(), newLimitedRequest("SELECT 1"))
+		require.NoError(x.t, err)
+		require.Zero(x.t, time.Since(start), "simulated time")
+		group.Wait()
+		for index, err := range errs {
+			require.Equal(x.t, index < refreshCount-maxWaiterCount, apierror.HasCode(err, timeslice.CodeSuperseded), "refresh %d: %v", index, err)
+		}
+		require.Zero(x.t, scannedCount.Load(), "the dropped first refresh ran the fill")
+	})
+}
+
+func TestWindowThatIsTooLargeIsScanned(t *testing.T) {
+	config := defaultConfig
+	config.CacheBytes = 256 << 10
+	runWithTable(t, 1, config, func(x *testTable) {
+		x.commitHistory(time.Hour, 4, 1000)
+		for range 4 {
+			time.Sleep(10 * time.Second)
+			stats := x.checkQuery(newRequest("SELECT sequence, message, count(*) FROM logs GROUP BY 1, 2 ORDER BY 1 LIMIT 3", 2*time.Hour)).Stats
+			require.EqualValues(x.t, 4000, stats.Scan.RowsScanned)
+		}
+	})
+}
+
+func TestRefreshDoesNotWaitForTheStalledScansOfItsTenant(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(time.Hour, 200, 1)
+		x.fillWindow(newRequest(sumSQL, 2*time.Hour))
+		newFile := x.commitEvents(1, 0, 0)
+		x.storage.SetHook(objstoretest.Freeze)
+		ctx, cancel := context.WithCancel(x.t.Context())
+		defer cancel()
+		scan := newRequest(sumSQL, 2*time.Hour)
+		scan.NoCache, scan.NoReadCache = true, true
+		go func() { _, _ = x.cluster.Query(ctx, scan) }()
+		synctest.Wait()
+		x.storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if name == newFile.Object {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		start := time.Now()
+		response, err := x.cluster.Query(x.t.Context(), newRequest(sumSQL, 2*time.Hour))
+		require.NoError(x.t, err)
+		require.Equal(x.t, "[[201,20100]]", string(response.Result.Rows))
+		require.Zero(x.t, time.Since(start), "simulated time")
+	})
+}

@@ -1,0 +1,324 @@
+package timeslice
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// firstStepRowCount is about the most rows that the first step of an update scans besides the commits. Tests lower it.
+var firstStepRowCount int64 = 8 << 20
+
+const (
+	// While steps take less than minStepDuration, each has stepGrowth times as many rows as the last.
+	minStepDuration = time.Second
+	stepGrowth      = 4
+	// maxConcurrentScans bounds the scans of one step.
+	maxConcurrentScans = 4
+)
+
+// errForeignSnapshot reports a set from a snapshot that the cluster has not reached, as from a copy of it that shares the bucket.
+var errForeignSnapshot = errors.New("the slices are newer than the current snapshot")
+
+// update brings a set to the current snapshot and to a range, in steps. After each step the set satisfies its invariants, so it
+// can be published, and an update that ends early keeps its work.
+type update struct {
+	Request
+	store *Store
+	owner *tenantWindows
+	// set is not shared until a step ends.
+	set    *sliceSet
+	bounds plan.TimeRange
+	// maxLeafBytes is the size that the leaves should stay below.
+	maxLeafBytes int64
+	// width, if not 0, is that of all new cells.
+	width int64
+	// onFill is called once the update turns out to be more than a refresh.
+	onFill func()
+
+	stepRowCount   int64
+	isFill         bool
+	hasRunStep     bool
+	ignoresCommits bool
+	// resolution and listing are those of the last step.
+	resolution resolution
+	listing    catalogclient.Listing
+	stats      queryresult.Stats
+}
+
+// runStep advances the spans of u.set, and covers the newest of its gaps. After an error, u.set is unchanged.
+func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(u.Tenant.Limits.QueryTimeout))
+	defer cancel()
+	for previous, start, scannedRowCount := u.set, time.Now(), u.stats.Scan.RowsScanned; ; {
+		u.set, u.stepRowCount = previous.clone(), max(u.stepRowCount, firstStepRowCount)
+		if u.Plan.TimeOrder == plan.Unordered {
+			isComplete, err = u.advanceCells(ctx)
+		} else {
+			isComplete, err = u.advanceNewestRows(ctx)
+		}
+		switch {
+		case err == nil:
+			// Row groups with a wide range are scanned by several steps. Counting them keeps the number of such steps logarithmic.
+			if u.stepRowCount = max(u.stepRowCount, u.stats.Scan.RowsScanned-scannedRowCount); time.Since(start) < minStepDuration {
+				u.stepRowCount = min(u.stepRowCount, math.MaxInt64/stepGrowth) * stepGrowth
+			}
+			u.set.updatedAt = start.UnixNano()
+			return isComplete, nil
+		case errors.Is(err, errForeignSnapshot):
+			previous = &sliceSet{}
+		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, worker.CodeCorruptFile)) && !u.ignoresCommits:
+			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
+			u.ignoresCommits = true
+		default:
+			u.set = previous
+			return false, err
+		}
+	}
+}
+
+// advanceCells is runStep for a plan without a TimeOrder.
+func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) {
+	set := u.set
+	set.restrictRange(u.bounds)
+	files, err := u.listChanges(ctx, set.listGaps(u.bounds))
+	if err != nil {
+		return false, err
+	}
+	if !files.hasCommits {
+		if err := u.removeCompactedCells(ctx, files); err != nil {
+			return false, err
+		}
+	}
+	fileBounds := getFileBounds(files.Files).Extend(getFileBounds(files.commits))
+	if scanned, exists := set.fieldBounds[0]; exists {
+		fileBounds = fileBounds.Extend(scanned)
+	}
+	u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
+	u.resolution.narrowLastSpan(set)
+
+	gaps := set.listGaps(u.bounds)
+	stepStart := findStepStart(files.Files, gaps, u.stepRowCount)
+	isComplete = stepStart == math.MinInt64
+	var gapGrid plan.Grid
+	for _, gap := range gaps {
+		divided := plan.Grid{{TimeRange: gap, Width: u.width}}
+		if u.width == 0 {
+			divided = u.resolution.divideGap(set, gap)
+		}
+		for _, part := range divided {
+			if part.Min = max(part.Min, stepStart); part.Min <= part.Max {
+				gapGrid = append(gapGrid, part)
+			}
+		}
+	}
+	u.noteStep(files, isComplete)
+	jobs := u.planJobs(files, gapGrid)
+	results, err := u.runJobs(ctx, jobs)
+	if err != nil {
+		return false, err
+	}
+	set.joinSpans()
+	for _, scanned := range slices.Concat(results...) {
+		set.addSlice(scanned)
+	}
+	if err := u.mergeSlices(ctx); err != nil {
+		return false, err
+	}
+	if u.width == 0 {
+		u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
+		if u.resolution.widenCells(set); isComplete {
+			set.addRollups()
+		}
+	}
+	return isComplete, u.mergeSlices(ctx)
+}
+
+// listChanges lists the files of gaps and the commits. If those do not suffice, it removes the invalid parts of u.set and lists
+// the files of the whole range.
+func (u *update) listChanges(ctx context.Context, gaps []plan.TimeRange) (*snapshotFiles, error) {
+	files, err := u.listFiles(ctx, gaps)
+	if err == nil && len(u.set.spans) > 0 && (u.invalidate(files.History) || !files.hasCommits) {
+		if files, err = u.listFiles(ctx, []plan.TimeRange{u.bounds}); err == nil {
+			u.invalidate(files.History)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	u.listing = files.Listing
+	u.listing.Files = nil
+	return files, nil
+}
+
+func (u *update) invalidate(history catalogclient.TableHistory) bool {
+	hasChanged := u.set.invalidate(history)
+	if hasChanged {
+		u.store.metrics.invalidations.Inc()
+		u.set.cutoff = nil
+	}
+	return hasChanged
+}
+
+// removeCompactedCells prepares spans whose commits are no longer listed. A compacted file can have rows from both sides of a
+// span's snapshot, which cannot be told apart. So the leaves in which such a file has a match are computed again.
+func (u *update) removeCompactedCells(ctx context.Context, files *snapshotFiles) error {
+	set := u.set
+	if len(set.spans) == 0 {
+		return nil
+	}
+	// The time since the last update becomes a gap, which is filled in steps.
+	start := set.updatedAt
+	if count := len(set.leaves); count > 0 {
+		start = max(start, addSaturating(set.leaves[count-1].Bounds.Max, 1))
+	}
+	set.removeRange(plan.TimeRange{Min: start, Max: math.MaxInt64})
+	var jobs []Job
+	for _, snapshot := range set.listSnapshots() {
+		grid := set.selectGrid(snapshot)
+		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(files.Files, grid, func(file *catalogclient.File) bool {
+			return file.OldestRevision <= snapshot && file.NewestRevision > snapshot
+		})})
+	}
+	results, err := u.runJobs(ctx, jobs)
+	for _, scanned := range slices.Concat(results...) {
+		set.removeRange(scanned.Bounds)
+	}
+	return err
+}
+
+// planJobs returns the scans that bring the spans to the snapshot of files and cover gapGrid, and changes the spans accordingly.
+func (u *update) planJobs(files *snapshotFiles, gapGrid plan.Grid) (jobs []Job) {
+	set, newFiles := u.set, files.Files
+	if oldest, _ := set.getSnapshots(); files.hasCommits {
+		// A gap that had no rows at that snapshot, as after the previous end of the window, needs only the commits.
+		newFiles, gapGrid = files.commits, slices.DeleteFunc(gapGrid, func(gap plan.GridSpan) bool {
+			wasEmpty := oldest > 0 && !slices.ContainsFunc(files.Files, func(file catalogclient.File) bool {
+				return file.OldestRevision <= oldest && gap.Overlaps(worker.GetTimeRange(&file))
+			})
+			if wasEmpty {
+				set.addSpan(span{gap, oldest})
+			}
+			return wasEmpty
+		})
+	}
+	for _, snapshot := range set.listSnapshots() {
+		grid := set.selectGrid(snapshot)
+		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(newFiles, grid, func(file *catalogclient.File) bool { return file.OldestRevision > snapshot })})
+	}
+	for _, gap := range gapGrid {
+		set.addSpan(span{GridSpan: gap})
+	}
+	for index := range set.spans {
+		set.spans[index].Snapshot = files.Snapshot
+	}
+	return append(jobs, Job{Grid: gapGrid, Files: selectFiles(files.Files, gapGrid, nil)})
+}
+
+// noteStep counts the slices that the first step reuses, and makes the update a fill unless isRefresh is set.
+func (u *update) noteStep(files *snapshotFiles, isRefresh bool) {
+	if !u.hasRunStep {
+		u.hasRunStep, u.stats.FilesCached = true, int64(len(u.set.leaves))
+	}
+	if !u.isFill && !isRefresh {
+		u.isFill = true
+		u.ExpectFiles(files.Files)
+		u.onFill()
+	}
+}
+
+// runJobs returns the slices of each job.
+func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresult.Slice, err error) {
+	if u.isFill {
+		if err := u.owner.fillSteps.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer u.owner.fillSteps.Release(1)
+	}
+	results, stats := make([][]queryresult.Slice, len(jobs)), make([]queryresult.Stats, len(jobs))
+	bounds := make([]plan.TimeRange, len(jobs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentScans)
+	for index, job := range jobs {
+		if len(job.Files) == 0 {
+			continue
+		}
+		job.IsRefresh, bounds[index] = !u.isFill, getFileBounds(job.Files).Intersect(job.Grid[0].Extend(job.Grid[len(job.Grid)-1].TimeRange))
+		group.Go(func() (err error) {
+			defer u.store.recoverPanic(&err)
+			results[index], stats[index], err = u.Scan(ctx, job)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index, job := range jobs {
+		if u.stats.Add(stats[index]); len(job.Files) > 0 {
+			u.set.recordFields(stats[index].PresentFields, bounds[index])
+		}
+	}
+	return results, nil
+}
+
+// mergeSlices merges the partial results of each slice that has taken enough.
+func (u *update) mergeSlices(ctx context.Context) error {
+	var due []*slice
+	for _, list := range [][]slice{u.set.leaves, u.set.rollups} {
+		for index := range list {
+			if list[index].needsMerge() {
+				due = append(due, &list[index])
+			}
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	return u.compute(ctx, func(thread *worker.Thread) error {
+		for _, merged := range due {
+			err := mergePartial(thread, u.Plan, merged.Partial, func(executor *exec.Executor) (err error) {
+				merged.Partial, err = executor.EncodePartial()
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			*merged = newSlice(merged.Slice)
+		}
+		return nil
+	})
+}
+
+// compute calls run with a CPU slot of the tenant.
+func (u *update) compute(ctx context.Context, run func(*worker.Thread) error) error {
+	query := u.store.Worker.OpenQuery(u.Tenant, rand.Text())
+	defer query.Close()
+	query.SetPriority(worker.ComputeDueTime(0), !u.isFill)
+	thread := query.NewThread()
+	return thread.Run(ctx, func() error { return run(thread) })
+}
+
+// mergePartial calls use with an executor of p that has merged partial. REQUIRES: called inside thread.Run.
+func mergePartial(thread *worker.Thread, p *plan.Plan, partial queryresult.Partial, use func(*exec.Executor) error) error {
+	if err := thread.Yield(); err != nil {
+		return err
+	}
+	executor := thread.NewExecutor(p)
+	defer executor.Close()
+	if err := executor.Merge(partial); err != nil {
+		return err
+	}
+	return use(executor)
+}
