@@ -43,7 +43,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			SkippedInputs: newGauge("corrupt_files", "Files that compaction skips because no copy is intact."),
 		},
 		maintenance: maintenance.Metrics{
-			DeletedObjects:    newCounters("deleted_objects_total", "kind", "Deleted objects by kind: replaced, orphan or payload."),
+			DeletedObjects:    newCounters("deleted_objects_total", "kind", "Deleted objects by kind: replaced, orphan, payload or checkpoint."),
 			RepairedObjects:   factory.NewCounter(prometheus.CounterOpts{Name: prefix + "repaired_objects_total", Help: "Objects whose copies were restored."}),
 			CorruptCopies:     factory.NewCounter(prometheus.CounterOpts{Name: prefix + "corrupt_copies_total", Help: "Copies that failed a checksum in a scrub."}),
 			DegradedObjects:   newGauge("degraded_objects", "Objects with too few copies."),

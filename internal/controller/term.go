@@ -140,6 +140,7 @@ func (t *term) run() {
 		t.reconciler.ProbeLocations(ctx, false)
 		return nil
 	})
+	repeat("checkpoints", 4*t.SweepInterval, idleRatio, t.payloads.CollectCheckpoints)
 	repeat("backlog", t.SweepInterval, 0, t.sampleBacklog)
 	repeat("floors", t.SweepInterval, 0, t.payloads.OpenPartitions)
 	repeat("payloads", maintenance.PayloadSweepCount*t.SweepInterval, 0, t.payloads.CollectPayloads)

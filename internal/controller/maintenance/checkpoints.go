@@ -1,0 +1,44 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/query/checkpoint"
+)
+
+// checkpointSweepTimeout keeps an endpoint that does not answer from delaying the next sweep of the others.
+const checkpointSweepTimeout = time.Minute
+
+// CollectCheckpoints deletes the query workers' checkpoints that are superseded, too old, or of a deleted tenant. They can be
+// recomputed, so it needs no fence. It fails only if every endpoint does, since the inventory reports a single one.
+func (d *Dependencies) CollectCheckpoints(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointSweepTimeout)
+	defer cancel()
+	view, locations := d.Views.GetView(), d.Objects.Locations()
+	errs := make([]error, len(locations))
+	var group sync.WaitGroup
+	for index, location := range locations {
+		group.Go(func() {
+			names, err := checkpoint.ListObsolete(ctx, d.Objects, location, view.IsTenantDeleted)
+			if err == nil {
+				err = d.deleteObjects(ctx, location, names)
+			}
+			if err == nil {
+				d.Metrics.DeletedObjects.WithLabelValues("checkpoint").Add(float64(len(names)))
+				// In a bucket with versioning, the workers' own deletions leave versions.
+				err = d.Objects.EraseDeleted(ctx, location, d.listDeleted(ctx, location, checkpoint.Prefix))
+			}
+			errs[index] = err
+		})
+	}
+	group.Wait()
+	for _, err := range errs {
+		if err == nil {
+			return nil
+		}
+	}
+	return errors.Join(errs...)
+}
