@@ -25,9 +25,10 @@ type catalogCommand struct {
 	Objects    objstore.Flags    `embed:""`
 	Controller controller.Config `embed:""`
 	// ScrubInterval is nil by default, because the default depends on Objects.
-	ScrubInterval *time.Duration    `name:"scrub-interval" help:"Time in which every copy of the compacted objects is read. A corrupt one is replaced or reported. 0 disables it (default: 168h, or 0 with one external bucket)."`
-	Partitions    partitions.Config `embed:""`
-	Backups       backup.Config     `embed:""`
+	ScrubInterval    *time.Duration    `name:"scrub-interval" help:"Time in which every copy of the compacted objects is read. A corrupt one is replaced or reported. 0 disables it (default: 168h, or 0 with one external bucket)."`
+	ManifestCacheMiB int64             `name:"manifest-cache-mib" default:"512" help:"Memory for the file lists of sealed history, at about 80 bytes a file. Tenants share it by weight."`
+	Partitions       partitions.Config `embed:""`
+	Backups          backup.Config     `embed:""`
 }
 
 // Validate is called by the flag parser.
@@ -42,6 +43,8 @@ func (c *catalogCommand) Validate() error {
 		checkMinimum("repair-delay", c.Controller.RepairDelay, 0),
 		checkMinimum("repair-mib-per-second", c.Controller.RepairMiBPerSecond, 4),
 		checkMinimum("scrub-interval", c.getScrubInterval(), 0),
+		checkMinimum("seal-delay", c.Controller.SealDelay, 0),
+		checkMinimum("manifest-cache-mib", c.ManifestCacheMiB, 0),
 		checkMinimum("claim-shards", c.Partitions.ClaimShards, 1),
 		checkMinimum("deduplication-window", c.Partitions.DeduplicationWindow, time.Second),
 		checkMinimum("backup-interval", c.Backups.BackupInterval, 0))
@@ -66,6 +69,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			return metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream)
 		}
 		replica := catalog.NewReplica(newPollingClient(), m.Logger)
+		replica.Manifests = catalog.NewManifestCache(store, c.ManifestCacheMiB<<20)
 		replica.CheckStore = backup.RollbackDetector{Metastore: m.metastore, Store: store, Logger: m.Logger}.CheckStore
 		m.peers.ReportBucketCheck(replica.IsLoaded)
 		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: m.queue}, newPollingClient().ReadSnapshot)

@@ -42,7 +42,7 @@ type Config struct {
 	TokenIndex           bool          `name:"token-index" default:"true" negatable:"" help:"Index the tokens of large tables, so that a search for an ID need not open each file. With --no-token-index, existing indexes stay until their events expire."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
 	RepairMiBPerSecond   int64         `name:"repair-mib-per-second" default:"200" help:"Limit of the bytes that repairs read from and write to one object store endpoint."`
-	SealDelay            time.Duration `kong:"-"`
+	SealDelay            time.Duration `name:"seal-delay" default:"24h" help:"Age from which the entry of a final file moves from the metastore to a manifest in the bucket. 0 seals no further entries."`
 	// ScrubInterval is the duration of one pass of the scrub. Zero disables it.
 	ScrubInterval time.Duration `kong:"-"`
 }
@@ -52,6 +52,7 @@ type Entries interface {
 	swap.Entries
 	maintenance.Entries
 	manifest.Index
+	indexing.Entries
 	GetCounts() catalogclient.Counts
 }
 

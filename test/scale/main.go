@@ -18,7 +18,7 @@ type commands struct {
 	LoadLogs    loadLogsCommand    `cmd:"" help:"Add the corpus of the incident queries to a tenant, as compacted files."`
 	LoadFiles   loadFilesCommand   `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
 	LinkObjects linkObjectsCommand `cmd:"" help:"Create the hard links of --links on one object store."`
-	LoadMonth   loadMonthCommand   `cmd:"" help:"Add the entries of 30 days at full scale, with small files. No catalog may be running."`
+	LoadMonth   loadMonthCommand   `cmd:"" help:"Add the entries of 30 days, or more, at full scale, with small files. No catalog may be running."`
 	LoadIDs     loadIDsCommand     `cmd:"" name:"load-ids" help:"Add files with distinct IDs to a tenant's logs. No catalog may be running."`
 	LookUpIDs   lookUpIDsCommand   `cmd:"" name:"look-up-ids" help:"Time searches for the IDs of load-ids, and for absent ones."`
 	LoadClaims  loadClaimsCommand  `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`

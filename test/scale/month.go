@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -28,6 +29,8 @@ type loadMonthCommand struct {
 	Tenants         int            `default:"4000" help:"Tenants to create, named month-0 and so on. Their entries follow Zipf(1.1)."`
 	Entries         int            `default:"3000000" help:"Entries to add, each with one file."`
 	Events          int            `default:"1000" help:"Events in each file."`
+	Days            int            `default:"30" help:"Days over which the entries are spread."`
+	Seal            bool           `help:"Seal the entries each day as the controller would, so that they need not fit in the metastore. Sealed entries get no objects."`
 }
 
 // Run uploads one file per hour. The objects of that hour's entries are hard links to it, so they take no space.
@@ -55,8 +58,9 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), zipfExponent, 1, uint64(c.Tenants-1))
 	var packs []*packmeta.Pack
 	largestFileCount := 0
-	for hour := range hoursPerMonth {
-		generator := newGenerator(c.Events, time.Duration(hoursPerMonth-hour)*time.Hour, time.Hour)
+	hourCount, history := 24*c.Days, newSealedHistory(objects, loader)
+	for hour := range hourCount {
+		generator := newGenerator(c.Events, time.Duration(hourCount-hour)*time.Hour, time.Hour)
 		input, err := directload.EncodeBody(new(segment.Writer), generator.AppendEvents(nil, tenant.Logs, c.Events))
 		if err != nil {
 			return err
@@ -70,22 +74,42 @@ func (c *loadMonthCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for index := range c.Entries / hoursPerMonth {
+		for index := range c.Entries / hourCount {
 			rank, table := ranks.Uint64(), workload.GetMixTable(index)
 			if rank == 0 && table == tenant.Logs {
 				largestFileCount++
 			}
 			pack := loader.NewPack(packmeta.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
 			pack.Locations, packs = locations, append(packs, pack)
-			if err := os.Link(filepath.Join(c.BucketDirectory, original), filepath.Join(c.BucketDirectory, pack.Object)); err != nil {
-				return err
-			}
 		}
-		if err := loader.AddEntries(ctx, packs); err != nil {
+		if c.Seal {
+			err = history.addHour(ctx, hour, original, packs)
+		} else {
+			err = c.addLinkedEntries(ctx, loader, packs, func(*packmeta.Pack) string { return original })
+		}
+		if packs = packs[:0]; err != nil {
 			return err
 		}
-		packs = packs[:0]
+	}
+	if c.Seal {
+		manifests, unsealed, err := history.finish(ctx)
+		if err == nil {
+			err = errors.Join(loader.AddEntries(ctx, manifests), c.addLinkedEntries(ctx, loader, unsealed, history.getOriginal))
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%d manifests of %d bytes and %d other entries; sealing wrote %d bytes\n", len(manifests), history.storedSize, len(unsealed), history.writtenSize)
 	}
 	fmt.Printf("the logs of %s have %d files of %d events\n", owners[0].ID, largestFileCount, c.Events)
 	return nil
+}
+
+func (c *loadMonthCommand) addLinkedEntries(ctx context.Context, loader *directload.Loader, packs []*packmeta.Pack, getOriginal func(*packmeta.Pack) string) error {
+	for _, pack := range packs {
+		if err := os.Link(filepath.Join(c.BucketDirectory, getOriginal(pack)), filepath.Join(c.BucketDirectory, pack.Object)); err != nil {
+			return err
+		}
+	}
+	return loader.AddEntries(ctx, packs)
 }

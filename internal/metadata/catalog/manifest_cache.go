@@ -15,8 +15,10 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/manifest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
 
@@ -36,6 +38,8 @@ type ManifestCache struct {
 	// reads lets concurrent listings share a read. A read outlives them, so a listing that timed out finds it cached when it is retried.
 	reads                   singleflight.Group
 	readCount, failureCount atomic.Int64
+	// background decodes the sections that the controller needs.
+	background loadJob
 }
 
 type sectionKey struct {
@@ -45,13 +49,16 @@ type sectionKey struct {
 
 // loadJob is the share of the tenant for which sections are loaded.
 type loadJob struct {
-	weight float64
-	cpu    *fairqueue.Job
+	flow objstore.Flow
+	cpu  *fairqueue.Job
 }
 
 // NewManifestCache returns a cache of capacity bytes.
 func NewManifestCache(store manifest.Store, capacity int64) *ManifestCache {
-	return &ManifestCache{store: store, sections: cache.New[sectionKey, []sealedChunk](capacity)}
+	return &ManifestCache{
+		store: store, sections: cache.New[sectionKey, []sealedChunk](capacity),
+		background: loadJob{flow: objstore.Flow{Name: objstore.MaintenanceFlow.Name, Weight: 1}, cpu: fairqueue.NewScheduler(1).NewJob("", 1)},
+	}
 }
 
 func (c *ManifestCache) registerMetrics(metrics promauto.Factory) {
@@ -115,7 +122,7 @@ func (c *ManifestCache) readSection(ctx context.Context, section sectionRef, job
 	}()
 	readContext, cancel := context.WithTimeout(ctx, sectionReadTimeout)
 	defer cancel()
-	data, err := manifest.ReadSection(readContext, c.store, section.manifest, section.item)
+	data, err := manifest.ReadSection(readContext, c.store, job.flow, section.manifest, section.item)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +140,7 @@ func (c *ManifestCache) readSection(ctx context.Context, section sectionRef, job
 	for _, chunk := range chunks {
 		size += cap(chunk.frame)
 	}
-	c.sections.Put(section.manifest.Segments[section.item].Tenant, job.weight, sectionKey{section.manifest.Object, section.item}, chunks, int64(size))
+	c.sections.Put(section.manifest.Segments[section.item].Tenant, job.flow.Weight, sectionKey{section.manifest.Object, section.item}, chunks, int64(size))
 	return chunks, nil
 }
 
@@ -154,4 +161,28 @@ func (r *Replica) loadSections(ctx context.Context, job loadJob, selectSections 
 		}
 	}
 	return nil, nil
+}
+
+// ListFinalFiles returns the files of stream that have rows and are in the final tier or sealed, at the current snapshot.
+func (r *Replica) ListFinalFiles(ctx context.Context, stream packmeta.Stream) (files []catalogclient.File, err error) {
+	var selected selection
+	sealed, err := r.loadSections(ctx, r.Manifests.background, func() []sectionRef {
+		selected = r.selectFiles(&catalogclient.ListRequest{Tenant: stream.Tenant, Table: stream.Table, Start: catalogclient.MinTime, End: catalogclient.MaxTime})
+		return selected.sections
+	})
+	if err != nil {
+		return nil, err
+	}
+	files = make([]catalogclient.File, 0, selected.header.TotalFileCount)
+	for _, chunk := range sealed {
+		files = chunk.appendFiles(files, catalogclient.MinTime, catalogclient.MaxTime, false)
+	}
+	for chunk := range selected.chunks {
+		for index := range chunk.files {
+			if ref := &chunk.files[index]; ref.pack.Tier == packmeta.TierFinal {
+				files = append(files, ref.toFile())
+			}
+		}
+	}
+	return files, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -132,7 +133,7 @@ func (s *server) newLoadJob(owner tenant.Ref) loadJob {
 	if current, exists := s.getView().GetTenant(owner.ID); exists {
 		weight = current.Limits.Weight
 	}
-	return loadJob{weight: weight, cpu: s.scheduler.NewJob(owner.ID, weight)}
+	return loadJob{flow: objstore.Flow{Name: owner.ID, Weight: weight}, cpu: s.scheduler.NewJob(owner.ID, weight)}
 }
 
 // writeSelection holds a slot while it encodes a frame, but not while it writes one.

@@ -20,16 +20,18 @@ const (
 	maxFailureCount = 64
 )
 
-// Store reads objects. [objstore.Store] implements it.
+// Store gives access to objects. [objstore.Store] implements it.
 type Store interface {
-	ReadInto(ctx context.Context, object objstore.Object, offset int64, buffer []byte) error
-	ReadIntactCopy(ctx context.Context, object objstore.Object, offset int64, buffer []byte, checksum uint32) error
+	WaitForReadShare(ctx context.Context, flow objstore.Flow) (*objstore.Store, error)
 }
 
 // readVerified returns size bytes of manifest at offset, from any copy in which they have checksum.
-func readVerified(ctx context.Context, store Store, manifest *packmeta.Pack, offset, size int64, checksum uint32) ([]byte, error) {
+func readVerified(ctx context.Context, objects Store, flow objstore.Flow, manifest *packmeta.Pack, offset, size int64, checksum uint32) ([]byte, error) {
 	object, data := objstore.Object{Name: manifest.Object, Locations: manifest.Locations}, make([]byte, size)
-	err := store.ReadInto(ctx, object, offset, data) // Unlike ReadIntactCopy, it is hedged.
+	store, err := objects.WaitForReadShare(ctx, flow)
+	if err == nil {
+		err = store.ReadInto(ctx, object, offset, data) // Unlike ReadIntactCopy, it is hedged.
+	}
 	if err == nil && crc32c.Checksum(data) != checksum {
 		if err = store.ReadIntactCopy(ctx, object, offset, data, checksum); err != nil {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -42,14 +44,14 @@ func readVerified(ctx context.Context, store Store, manifest *packmeta.Pack, off
 }
 
 // ReadSection returns the argument of [DecodeSection].
-func ReadSection(ctx context.Context, store Store, manifest *packmeta.Pack, item int) ([]byte, error) {
+func ReadSection(ctx context.Context, store Store, flow objstore.Flow, manifest *packmeta.Pack, item int) ([]byte, error) {
 	section := &manifest.Segments[item]
-	return readVerified(ctx, store, manifest, section.Offset, section.Size, section.Checksum)
+	return readVerified(ctx, store, flow, manifest, section.Offset, section.Size, section.Checksum)
 }
 
 // Read returns the result of [Decode].
 func Read(ctx context.Context, store Store, manifest packmeta.Entry) ([]packmeta.Entry, error) {
-	data, err := readVerified(ctx, store, manifest.Pack, 0, manifest.Size, manifest.ConvertToReplaced().Checksum)
+	data, err := readVerified(ctx, store, objstore.MaintenanceFlow, manifest.Pack, 0, manifest.Size, manifest.ConvertToReplaced().Checksum)
 	if err != nil {
 		return nil, err
 	}
