@@ -35,6 +35,7 @@ func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.
 	defer n.Close()
 	slog.SetDefault(n.Logger)
 	n.Logger.Info("node started", "role", role, "url", n.URL)
+	go tuning.ReleaseIdleMemory(ctx)
 	if minCount := tuning.Roles[role].MinProcessors; minCount > 0 {
 		go func() {
 			if n.WaitUntilReady(ctx) { // The role has then sized its pools by the full count.
