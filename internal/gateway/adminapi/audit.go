@@ -36,7 +36,7 @@ func (a *API) recordChange(serve httpapi.Handler) httpapi.Handler {
 			ID: fmt.Sprintf("%019d-%.8s", now.UnixNano(), rand.Text()), Time: now, Request: fmt.Sprintf("%s %.300s", r.Method, r.URL.Path),
 			Body: string(bodyStart), Client: r.RemoteAddr, Gateway: a.node.Name, Outcome: "unknown",
 		}
-		if err := a.Audit.PutAuditEntry(r.Context(), entry); err != nil {
+		if err := a.Audit.CreateAuditEntry(r.Context(), entry); err != nil {
 			return err
 		}
 		changeErr := serve(w, r)

@@ -6,17 +6,23 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
-// PutAuditEntry creates or replaces an entry. It works in a full store, since some changes free space.
+// CreateAuditEntry stores entry unless its ID exists, so that a delayed attempt cannot undo PutAuditEntry. Both work in a full
+// store, since some changes free space.
+func (c AuditStore) CreateAuditEntry(ctx context.Context, entry api.AuditEntry) error {
+	isAbsent := clientv3.Compare(clientv3.CreateRevision(schema.AuditPrefix+entry.ID), "=", 0)
+	return c.etcd.WriteBatched(ctx, clientv3.OpTxn([]clientv3.Cmp{isAbsent}, []clientv3.Op{buildAuditPut(entry)}, nil))
+}
+
+// PutAuditEntry stores the last version of an entry.
 func (c AuditStore) PutAuditEntry(ctx context.Context, entry api.AuditEntry) error {
-	key := schema.AuditPrefix + entry.ID
-	_, err := c.etcd.UpdateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
-		return current.PlanPut(key, schema.EncodeValue(entry)), nil
-	})
-	return err
+	return c.etcd.WriteBatched(ctx, buildAuditPut(entry))
+}
+
+func buildAuditPut(entry api.AuditEntry) clientv3.Op {
+	return clientv3.OpPut(schema.AuditPrefix+entry.ID, schema.EncodeValue(entry))
 }
 
 // ListAuditEntries returns the newest limit entries, of those before the ID beforeID unless that is empty.

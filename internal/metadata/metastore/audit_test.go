@@ -22,3 +22,14 @@ func TestAuditLogKeepsTheNewestEntries(t *testing.T) {
 		require.Equal(t, expected, entries)
 	}
 }
+
+func TestRepeatedCreationKeepsTheOutcomeOfAnAuditEntry(t *testing.T) {
+	client := metastoretest.Start(t)
+	started, finished := api.AuditEntry{ID: "1", Outcome: "unknown"}, api.AuditEntry{ID: "1", Outcome: "ok"}
+	require.NoError(t, client.CreateAuditEntry(t.Context(), started))
+	require.NoError(t, client.PutAuditEntry(t.Context(), finished))
+	require.NoError(t, client.CreateAuditEntry(t.Context(), started))
+	entries, err := client.ListAuditEntries(t.Context(), "", 10)
+	require.NoError(t, err)
+	require.Equal(t, []api.AuditEntry{finished}, entries)
+}

@@ -106,7 +106,7 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 	key := schema.TenantPrefix + id
 	var value storedTenant
 	var createRevision int64
-	revision, err := c.etcd.UpdateKeys(ctx, []string{key, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+	revision, err := c.etcd.UpdateSmallKeys(ctx, []string{key, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		var previous *storedTenant
 		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
 			decoded, err := schema.DecodeValue[storedTenant](current[key])
@@ -160,14 +160,15 @@ func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTena
 
 // GetTenant is a linearizable read of one tenant. Request paths use [clusterview.View.GetTenant].
 func (c TenantStore) GetTenant(ctx context.Context, id string) (tenant.Tenant, error) {
-	response, err := c.etcd.ReadKeys(ctx, schema.TenantPrefix+id)
+	response, err := c.etcd.ReadBatched(ctx, schema.TenantPrefix+id)
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
-	if len(response.Kvs) == 0 {
+	stored := etcdclient.GetFirstResult(response, 0)
+	if stored == nil {
 		return tenant.Tenant{}, metaapi.NewNotFoundError("tenant", id)
 	}
-	return decodeTenant(response.Kvs[0])
+	return decodeTenant(stored)
 }
 
 // DeleteTenant deletes a tenant with its keys and dashboards. The controller then deletes its files.
@@ -227,7 +228,7 @@ func (c TenantStore) PutKey(
 	key.KeyOptions = options
 	tenantKey, storageKey, markerKey := schema.TenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), schema.FirstKeyPrefix+owner.ID
 	tombstoneKey, creationKey := formatTombstoneKey(tenant.KeyRef{TenantID: owner.ID, KeyID: key.ID}), schema.KeyCreationPrefix+key.ID[:2]
-	_, err = c.etcd.UpdateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+	_, err = c.etcd.UpdateSmallKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if err := checkHashIsFree(); err != nil {
 			return nil, err
 		}
@@ -252,11 +253,11 @@ func (c TenantStore) PutKey(
 
 // WasKeyCreated reports whether PutKey has stored a key for this incarnation of a tenant, including one that is now revoked.
 func (c TenantStore) WasKeyCreated(ctx context.Context, owner tenant.Ref) (bool, error) {
-	response, err := c.etcd.ReadKeys(ctx, schema.FirstKeyPrefix+owner.ID)
-	if err != nil || len(response.Kvs) == 0 {
+	response, err := c.etcd.ReadBatched(ctx, schema.FirstKeyPrefix+owner.ID)
+	if err != nil {
 		return false, err
 	}
-	return string(response.Kvs[0].Value) == schema.EncodeValue(owner.Incarnation), nil
+	return string(etcdclient.GetFirstResult(response, 0).GetValue()) == schema.EncodeValue(owner.Incarnation), nil
 }
 
 // ListKeys is a linearizable read of a tenant's keys, ordered by ID.

@@ -24,7 +24,9 @@ const (
 	// requestNumbersPerDriver separates the request numbers of drivers.
 	requestNumbersPerDriver = 10_000_000_000
 	adminConcurrency        = 64
-	maxViolations           = 20
+	// creationConcurrency is high because the first key of a tenant waits for an upload of the change log.
+	creationConcurrency = 1024
+	maxViolations       = 20
 	// connectionsPerGateway keeps a driver within its file descriptors and ports. A request that finds all of them busy waits
 	// for one, which counts in its latency.
 	connectionsPerGateway = 4000
@@ -114,7 +116,7 @@ func (d *Driver) addDefaultLimits(limits map[string]any) map[string]any {
 
 func (d *Driver) putTenants(ctx context.Context, tenants []*Tenant, limits map[string]any) error {
 	limits = d.addDefaultLimits(limits)
-	return forEachTenant(ctx, tenants, adminConcurrency, func(ctx context.Context, t *Tenant) error {
+	return forEachTenant(ctx, tenants, creationConcurrency, func(ctx context.Context, t *Tenant) error {
 		if _, err := d.admin.PutTenant(ctx, t.ID, limits); err != nil {
 			return err
 		}

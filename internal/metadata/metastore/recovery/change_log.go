@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/internal/frame"
@@ -66,7 +65,7 @@ func (s LogStatus) GetStateRevision() int64 { return cmp.Or(s.ConfirmedStopRevis
 
 // ReadLogStatus returns the status of the change log.
 func (c Store) ReadLogStatus(ctx context.Context) (status LogStatus, err error) {
-	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(schema.ChangeLogKey), clientv3.OpGet(schema.HaltedKey), clientv3.OpGet(schema.RestoreKey)}, nil)
+	response, err := c.etcd.ReadBatched(ctx, schema.ChangeLogKey, schema.HaltedKey, schema.RestoreKey)
 	if err != nil {
 		return status, err
 	}

@@ -38,6 +38,7 @@ type Client struct {
 	// preferredTerm is the Raft term whose leader was last looked for, or 0.
 	preferredTerm atomic.Uint64
 	logger        *slog.Logger
+	reads, writes batcher
 
 	// lifetime ends the background goroutines, which background counts.
 	lifetime   context.Context

@@ -25,13 +25,30 @@ type ReadSet map[string]*mvccpb.KeyValue
 // that it read. A present key is compared by revision. An absent key may have been created and deleted meanwhile, so
 // the deletion marker is compared as well.
 func (c *Client) UpdateKeys(ctx context.Context, keys []string, plan func(current ReadSet) ([]clientv3.Op, error)) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
+	return c.updateKeys(ctx, keys, plan, func(ctx context.Context, keys ...string) (*clientv3.TxnResponse, error) {
+		return c.RunTransaction(ctx, nil, buildReads(keys), nil)
+	})
+}
+
+// UpdateSmallKeys is UpdateKeys for frequent updates of small values. It reads them with ReadBatched.
+func (c *Client) UpdateSmallKeys(ctx context.Context, keys []string, plan func(current ReadSet) ([]clientv3.Op, error)) (int64, error) {
+	return c.updateKeys(ctx, keys, plan, c.ReadBatched)
+}
+
+func buildReads(keys []string) []clientv3.Op {
 	reads := make([]clientv3.Op, len(keys))
 	for index, key := range keys {
 		reads[index] = clientv3.OpGet(key)
 	}
-	response, err := c.RunTransaction(ctx, nil, reads, nil)
+	return reads
+}
+
+func (c *Client) updateKeys(
+	ctx context.Context, keys []string, plan func(ReadSet) ([]clientv3.Op, error), readKeys func(context.Context, ...string) (*clientv3.TxnResponse, error),
+) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	response, err := readKeys(ctx, keys...)
 	var delay retry.Backoff
 	for conflictCount := 0; err == nil; conflictCount++ {
 		current, comparisons := buildReadSet(keys, response)
@@ -45,13 +62,13 @@ func (c *Client) UpdateKeys(ctx context.Context, keys []string, plan func(curren
 				break
 			}
 		}
-		response, err = c.RunTransaction(ctx, comparisons, operations, reads)
+		response, err = c.RunTransaction(ctx, comparisons, operations, buildReads(keys))
 		if err == nil && response.Succeeded {
 			return response.Header.Revision, nil
 		}
 		if err == nil && conflictCount >= conflictsBeforeBackoff {
 			delay.Wait(ctx)
-			response, err = c.RunTransaction(ctx, nil, reads, nil)
+			response, err = readKeys(ctx, keys...)
 		}
 	}
 	return 0, err
