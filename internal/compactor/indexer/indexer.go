@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -59,10 +58,20 @@ func (x *Indexer) BuildIndex(ctx context.Context, build *compactorclient.IndexBu
 		defer release()
 		return run()
 	}
-	for index := 0; index < len(build.Files) && !builder.IsFull(); index++ {
-		if err := runOnCore(func() error { return x.addFile(ctx, builder, &build.Files[index]) }); err != nil {
-			return nil, fmt.Errorf("index object %s: %w", build.Files[index].Object, err)
+	readers := make([]fileReader, len(build.Files))
+	for index := range readers {
+		readers[index] = fileReader{objects: x.objects, file: &build.Files[index]}
+	}
+	for ; len(readers) > 0 && !builder.IsFull(); readers = readers[1:] {
+		for index := range min(len(readers), maxReadAheadFiles) {
+			if readers[index].isSmall() {
+				readers[index].startTailRead(ctx)
+			}
 		}
+		if err := runOnCore(func() error { return x.addFile(ctx, builder, &readers[0]) }); err != nil {
+			return nil, fmt.Errorf("index object %s: %w", readers[0].file.Object, err)
+		}
+		readers[0] = fileReader{}
 	}
 	err = runOnCore(func() (err error) {
 		header, err = builder.Finish(ctx, func() string { return tokenindex.NewPartName(build.Stream.Tenant, build.Stream.Table) },
@@ -72,20 +81,27 @@ func (x *Indexer) BuildIndex(ctx context.Context, build *compactorclient.IndexBu
 	return header, err
 }
 
-// addFile adds file as unread if no copy of it is intact. It fails if the object store is unavailable.
-func (x *Indexer) addFile(ctx context.Context, builder *tokenindex.Builder, file *catalogclient.File) (err error) {
+// addFile adds the file as unread if no copy of it is intact. It fails if the object store is unavailable.
+func (x *Indexer) addFile(ctx context.Context, builder *tokenindex.Builder, reader *fileReader) error {
+	file := reader.file
 	key := tokenindex.NewFileKey(file.Object, file.Offset)
-	for _, location := range append([]string{""}, file.Locations...) {
-		if err = x.addCopy(ctx, builder, key, file, location); err == nil || !errors.Is(err, segment.ErrCorrupt) && !tokenindex.IsLost(err) {
-			return err
-		}
+	err := addCopy(ctx, builder, key, reader)
+	for index := 0; index < len(file.Locations) && isUnreadable(err); index++ {
+		err = addCopy(ctx, builder, key, &fileReader{objects: x.objects, file: file, location: file.Locations[index]})
+	}
+	if !isUnreadable(err) {
+		return err
 	}
 	x.logger.Warn("file cannot be indexed; lookups will probe it", "object", file.Object, "offset", file.Offset, "error", err)
 	builder.AddUnreadFile(key)
 	return nil
 }
 
-func (x *Indexer) addCopy(ctx context.Context, builder *tokenindex.Builder, key tokenindex.FileKey, file *catalogclient.File, location string) (err error) {
+func isUnreadable(err error) bool {
+	return errors.Is(err, segment.ErrCorrupt) || tokenindex.IsLost(err)
+}
+
+func addCopy(ctx context.Context, builder *tokenindex.Builder, key tokenindex.FileKey, reader *fileReader) (err error) {
 	defer func() {
 		if value := recover(); value != nil { // One tenant's data must not crash a compactor that works for all.
 			err = fmt.Errorf("%w: panic: %v\n%s", segment.ErrCorrupt, value, debug.Stack())
@@ -93,7 +109,6 @@ func (x *Indexer) addCopy(ctx context.Context, builder *tokenindex.Builder, key 
 	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := &rowGroupReader{objects: x.objects, file: file, location: location}
 	if err := reader.readFooter(ctx); err != nil {
 		return err
 	}

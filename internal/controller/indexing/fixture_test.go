@@ -79,6 +79,7 @@ func (f *fixture) startTerm(rewriteAge time.Duration) {
 		Catalog: f, Views: f, Objects: f.Store, Compactors: f, GetStorageID: func(context.Context) (string, error) { return "own", nil },
 		Metrics: NewMetrics(prometheus.NewRegistry()), Logger: slog.New(slog.DiscardHandler),
 	}))
+	f.manager.Load().maxBuildSize = 0 // The tiny files stand for large ones.
 }
 
 // runSweep runs an inventory and one round, and reports whether that has stored an index.

@@ -108,7 +108,8 @@ type Dependencies struct {
 type Manager struct {
 	Config
 	Dependencies
-	reports chan catalogclient.LostIndex
+	reports      chan catalogclient.LostIndex
+	maxBuildSize int64
 	// hasInventory is set once the indexes of earlier terms are known.
 	hasInventory  bool
 	nextInventory time.Time
@@ -135,7 +136,10 @@ func (s *streamState) expirePlan() { s.expiry = time.Time{} }
 
 // NewManager returns the manager of one term.
 func NewManager(config Config, dependencies Dependencies) *Manager {
-	return &Manager{Config: config, Dependencies: dependencies, reports: make(chan catalogclient.LostIndex, maxQueuedReports), streams: map[packmeta.Stream]*streamState{}}
+	return &Manager{
+		Config: config, Dependencies: dependencies, reports: make(chan catalogclient.LostIndex, maxQueuedReports), maxBuildSize: defaultMaxBuildSize,
+		streams: map[packmeta.Stream]*streamState{},
+	}
 }
 
 // ReportLost makes m check an index, and build it again if it has no intact copy. It does not block.
@@ -218,7 +222,7 @@ func (m *Manager) planStreams(ctx context.Context, view *clusterview.View) (task
 		}
 		indexes := slices.SortedFunc(maps.Values(state.indexes), func(a, b *storedIndex) int { return strings.Compare(a.Name, b.Name) })
 		isOld := func(index *storedIndex) bool { return now.Sub(index.CreationTime).Abs() >= m.RewriteAge }
-		plan := planStream(files, indexes, isOld, m.AddsFiles && !view.IsTenantDeleted(stream.Tenant))
+		plan := planStream(files, indexes, isOld, m.AddsFiles && !view.IsTenantDeleted(stream.Tenant), m.maxBuildSize)
 		state.summary, state.coveredFileCount, state.pendingFileCount = summary, plan.coveredFileCount, plan.pendingFileCount
 		switch {
 		case len(plan.unused) > 0 || len(plan.tasks) > 0:

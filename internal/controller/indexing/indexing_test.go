@@ -28,7 +28,10 @@ var statementFormats = []string{
 func TestEveryFormOfIDHasTheSameAnswerWithAnIndex(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, largeFileCount)
-	f.runUntilIdle()
+	f.manager.Load().maxBuildSize = defaultMaxBuildSize
+	f.runSweep()
+	fileCounts, _ := f.listCoveredFiles()
+	require.Equal(t, []int{16, 16, 16, 256, 256}, fileCounts, "small files need no first merge")
 	selectiveCount, predicates := 0, f.predicates[:250]
 	for index, predicate := range predicates {
 		if f.requireEqualAnswers(fmt.Sprintf(statementFormats[index%len(statementFormats)], predicate), false).Stats.FilesScanned < 3*fanIn {

@@ -13,6 +13,9 @@ import (
 // three times, and a month of the largest table has about 90 indexes.
 const fanIn = 16
 
+// defaultMaxBuildSize is the size up to which one build takes fanIn times as many files, and so saves a merge. It is that of fanIn large files.
+const defaultMaxBuildSize = 4 << 30
+
 // levelLimits holds, for each level that is merged, the number of files from which an index belongs to a higher one.
 var levelLimits = [...]int{tokenindex.MaxFileCount / fanIn / fanIn, tokenindex.MaxFileCount / fanIn}
 
@@ -50,7 +53,7 @@ type streamPlan struct {
 
 // planStream plans the indexes of a stream with the given live final files. An index with dead files is written again without them
 // if isOld reports true for it. It does no I/O, so a new controller continues where the last stopped.
-func planStream(files []catalogclient.File, indexes []*storedIndex, isOld func(*storedIndex) bool, addsFiles bool) (plan streamPlan) {
+func planStream(files []catalogclient.File, indexes []*storedIndex, isOld func(*storedIndex) bool, addsFiles bool, maxBuildSize int64) (plan streamPlan) {
 	keys, headers, readCount := make([]tokenindex.FileKey, len(files)), make([]*tokenindex.Header, len(indexes)), 0
 	for position := range files {
 		keys[position] = tokenindex.NewFileKey(files[position].Object, files[position].Offset)
@@ -89,13 +92,13 @@ func planStream(files []catalogclient.File, indexes []*storedIndex, isOld func(*
 		}
 	}
 	if addsFiles && readCount >= tokenindex.MinProbeReads {
-		plan.addBuilds(files, isCovered)
+		plan.addBuilds(files, isCovered, maxBuildSize)
 	}
 	return plan
 }
 
 // addBuilds leaves the newest few files to a later plan. Probing them costs a lookup little more than another index would.
-func (p *streamPlan) addBuilds(files []catalogclient.File, isCovered []bool) {
+func (p *streamPlan) addBuilds(files []catalogclient.File, isCovered []bool, maxBuildSize int64) {
 	var pending []catalogclient.File
 	for position := range files {
 		if !isCovered[position] {
@@ -104,13 +107,23 @@ func (p *streamPlan) addBuilds(files []catalogclient.File, isCovered []bool) {
 	}
 	slices.SortFunc(pending, func(a, b catalogclient.File) int { return cmp.Compare(b.NewestRevision, a.NewestRevision) })
 	p.pendingFileCount = len(pending)
-	for group := range slices.Chunk(pending[len(pending)%fanIn:], fanIn) {
-		build := task{files: group, minTime: catalogclient.MaxTime, maxTime: catalogclient.MinTime}
-		for position := range group {
-			build.addTimes(&group[position])
+	for pending = pending[len(pending)%fanIn:]; len(pending) > 0; {
+		build := task{files: pending[:fanIn], minTime: catalogclient.MaxTime, maxTime: catalogclient.MinTime}
+		if len(pending) >= fanIn*fanIn && sumSizes(pending[:fanIn*fanIn]) <= maxBuildSize {
+			build.files = pending[:fanIn*fanIn]
 		}
-		p.tasks = append(p.tasks, build)
+		for position := range build.files {
+			build.addTimes(&build.files[position])
+		}
+		p.tasks, pending = append(p.tasks, build), pending[len(build.files):]
 	}
+}
+
+func sumSizes(files []catalogclient.File) (size int64) {
+	for position := range files {
+		size += files[position].Size
+	}
+	return size
 }
 
 func newMerge(files []catalogclient.File, sources []mergeSource) task {

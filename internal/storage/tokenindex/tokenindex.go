@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// keyBits sets the false positives. An absent token matches one file for every 2^36 postings: about 20 files in 100 TB of logs.
+	// keyBits sets the false positives. An absent token matches one file for every 2^36 postings: about 35 files in 100 TB.
 	keyBits = 36
 	// endKey is above every key.
 	endKey Key = 1 << keyBits
@@ -51,10 +51,13 @@ func IsLost(err error) bool {
 // ReadFunc returns size bytes of object from offset: from the copy at location, or from any copy if that is empty.
 type ReadFunc func(ctx context.Context, object objstore.Object, location string, offset, size int64) ([]byte, error)
 
-// NewStoreReader returns a ReadFunc for store.
+// NewStoreReader returns a ReadFunc for background work on store.
 func NewStoreReader(store *objstore.Store) ReadFunc {
 	return func(ctx context.Context, object objstore.Object, location string, offset, size int64) ([]byte, error) {
-		if location == "" {
+		store, err := store.WaitForReadShare(ctx, objstore.MaintenanceFlow)
+		if err != nil {
+			return nil, err
+		} else if location == "" {
 			return store.ReadRange(ctx, object, offset, size)
 		}
 		data := make([]byte, size)
