@@ -194,14 +194,14 @@ func TestPatternsOfRandomLinesHaveTheCountsOfTheirSearches(t *testing.T) {
 
 func TestPatternsThatExceedTheMemoryLimitAreLearnedFromASample(t *testing.T) {
 	t.Parallel()
-	const lineCount = 120_000
+	const lineCount = 240_000
 	suffix := strings.Repeat(" and again", 20)
 	lines := generateLines(lineCount, func(index int) string { return "user " + formatName(index) + " logged in" + suffix })
 	f := newPatternFixture(t, nil, append(lines, "panic: nil map"))
-	f.owner.Limits.QueryMemoryBytes = 32 << 20
+	f.owner.Limits.QueryMemoryBytes = 32 << 20 // on each of two workers
 	failure := callQueryEndpoint[api.ErrorResponse](f, 400, "/v1/query", api.QueryRequest{SQL: "SELECT log_pattern(message), count(*) FROM logs GROUP BY 1 ORDER BY 2 LIMIT 1"})
 	require.Equal(t, "query_memory_limit", failure.Error.Code)
-	require.Equal(t, []string{"0 to 120000: user <*> logged in" + suffix, "0 to 1: panic: nil map"}, describePatterns(f.comparePatterns("")))
+	require.Equal(t, []string{"0 to 240000: user <*> logged in" + suffix, "0 to 1: panic: nil map"}, describePatterns(f.comparePatterns("")))
 }
 
 func TestLinesWithoutACommonPatternKeepTheNewOneAndWarn(t *testing.T) {

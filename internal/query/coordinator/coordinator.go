@@ -1,6 +1,6 @@
 // Package coordinator runs a query from SQL text to rendered rows: it admits the query under the
 // tenant's limits, lists the files of one snapshot, sends tasks to the tenant's shard of workers and
-// merges their results.
+// merges their results, or has the workers merge large groups by partition.
 //
 // Every query worker is a coordinator. Gateways send all queries of a tenant to the first healthy
 // worker of its shard, so the tenant's limits need no shared counter.
@@ -19,6 +19,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -41,6 +42,9 @@ const (
 // maxSnapshots is the number of snapshots on which a query is tried when its files are deleted.
 const maxSnapshots = 3
 
+// maxLostWorkers is the number of times that a query starts again without a worker that held some of its groups.
+const maxLostWorkers = 8
+
 // Catalog lists the files of a snapshot.
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
@@ -52,13 +56,14 @@ type Catalog interface {
 
 // Dependencies are the collaborators of a coordinator.
 type Dependencies struct {
-	// Name is this node's name among the router's nodes, and Worker its worker.
-	Name    string
-	Worker  *worker.Worker
-	Catalog Catalog
-	Router  *routing.Router
-	// SendTask runs a task on another node.
-	SendTask func(context.Context, routing.Node, *worker.TaskRequest) (*worker.Result, error)
+	// Name is this node's name among the router's nodes, URL that of its internal listener, and Worker its worker.
+	Name, URL string
+	Worker    *worker.Worker
+	Catalog   Catalog
+	Router    *routing.Router
+	Peers     Peers
+	// MergeLimits is the zero value except in tests.
+	MergeLimits MergeLimits
 	// UsesCheckpoints reports whether the cluster's version has checkpoints of slices. Unless it is nil, the caller must call KeepCheckpoints.
 	UsesCheckpoints func() bool
 	Metrics         prometheus.Registerer
@@ -79,6 +84,7 @@ type Coordinator struct {
 
 // New returns a coordinator.
 func New(dependencies Dependencies) *Coordinator {
+	dependencies.MergeLimits = cmp.Or(dependencies.MergeLimits, defaultMergeLimits)
 	return &Coordinator{
 		dependencies: dependencies,
 		running:      runningQueries{queries: map[tenant.Ref]map[*runningQuery]struct{}{}},
@@ -138,10 +144,11 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	if request.Query.DescribesColumns {
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
-	for snapshotCount, slicedCount, lowMemory := 1, 0, false; ; {
+	var lostWorkers []string
+	for snapshotCount, slicedCount := 1, 0; ; {
 		run := execution{
-			coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lowMemory: lowMemory,
-			bypassesSlices: lowMemory || slicedCount == maxSlicedAttempts,
+			coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lostWorkers: lostWorkers,
+			bypassesSlices: slicedCount == maxSlicedAttempts,
 		}
 		listing, err := run.listFirstStage(ctx)
 		if err != nil {
@@ -157,16 +164,25 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		if err == nil {
 			response.Lag = listing.Lag
 		}
+		lost, isLost := errors.AsType[*lostWorkerError](err)
 		switch {
+		case isLost && len(lostWorkers) < maxLostWorkers:
+			lostWorkers = append(lostWorkers, lost.name)
 		case apierror.HasCode(err, timeslice.CodeSnapshotPassed):
 			// A fill or another client has advanced the slices of one stage.
 			slicedCount++
 		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, codeSnapshotCompacted)) && snapshotCount < maxSnapshots:
 			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
 			snapshotCount++
-		case (apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)) && !lowMemory:
-			// Parallel scans each hold a copy of the groups, so the query may fit with few of them.
-			lowMemory = true
+		case (apierror.HasCode(err, rpc.CodeResultTooLarge) || isMemoryError(err)) && compiled.CanIgnoreInputOrder():
+			request = new(*request)
+			request.Query.IgnoresInputOrder = true
+			var compileErr error
+			if compiled, compileErr = query.Compile(ctx, request.Query); compileErr != nil {
+				return nil, compileErr
+			}
+		case isMemoryError(err) && lostWorkers != nil:
+			return nil, &lostWorkerError{lostWorkers[0]} // The query may fit in the whole shard.
 		case apierror.HasCode(err, worker.CodeFileNotFound):
 			return nil, run.classifyMissingFile(ctx, listing, err)
 		default:

@@ -82,7 +82,7 @@ func (e *execution) findSortBound(ctx context.Context, request queryclient.Reque
 	if err != nil {
 		return nil, err
 	}
-	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, progress: e.progress, lowMemory: e.lowMemory, bypassesSlices: true}
+	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, progress: e.progress, lostWorkers: e.lostWorkers, bypassesSlices: true}
 	listing.Files = slices.Clone(listing.Files)
 	response, err := probe.execute(ctx, &listing)
 	if err != nil {

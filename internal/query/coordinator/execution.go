@@ -5,11 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
@@ -36,7 +33,8 @@ type execution struct {
 	// scanProgress is set by trackFiles.
 	progress     *queryProgress
 	scanProgress *scanProgress
-	lowMemory    bool
+	// lostWorkers names the workers that failed while they held outputs of an earlier execution of the query.
+	lostWorkers []string
 	// window is nil unless openWindow has found that the plan can have slices.
 	window         *timeslice.Window
 	bypassesSlices bool
@@ -45,25 +43,24 @@ type execution struct {
 	id string
 	// isRepeated keeps each task on the worker of its files, so that the panels of a dashboard share their reads.
 	isRepeated bool
-	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
-	shard    []routing.Node
-	dueTime  int64
-	query    *worker.Query
-	thread   *worker.Thread
-	executor *exec.Executor
-	stats    queryresult.Stats
+	// shard lists the tenant's workers, of which the first healthyCount get tasks. Worker indexes refer to it.
+	shard        []routing.Node
+	healthyCount int
+	dueTime      int64
+	query        *worker.Query
+	thread       *worker.Thread
+	executor     *exec.Executor
+	// exchange holds the groups that are too large for executor. It is nil if all results go to executor.
+	exchange *exchange
+	// keepsGroups is set for the input of a stage with ReadsPartitions. Large groups then stay in exchange, without rows in the
+	// result, and isKeptInPartitions is set. Small ones are in the result, and also in keptGroups.
+	keepsGroups, isKeptInPartitions bool
+	keptGroups                      queryresult.Partial
+	stats                           queryresult.Stats
 	// indexSearch is nil unless the query has used token indexes.
 	indexSearch *indexsearch.Search
 	// neededRange holds the times that decided the result of scanFiles.
 	neededRange plan.TimeRange
-}
-
-type taskOutcome struct {
-	task *scheduledTask
-	// workerIndex is where the task was sent first, which may differ from the schedule's choice.
-	workerIndex int
-	result      *worker.Result
-	err         error
 }
 
 func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
@@ -79,10 +76,20 @@ func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing)
 func (e *execution) openQuery() (closeQuery func()) {
 	e.id = rand.Text()
 	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
-	e.thread = e.query.NewThread()
+	e.thread = e.query.NewMergeThread()
 	return func() {
 		e.progress.addCPUTime(e.query.TakeCPUTime())
 		e.query.Close()
+	}
+}
+
+// openState sets e.executor and e.exchange. With keepsGroups, the exchange stays open for the stage that reads it.
+func (e *execution) openState() (closeState func()) {
+	e.executor, e.exchange = e.thread.NewExecutor(e.plan), e.newExchange()
+	return func() {
+		if e.executor.Close(); !e.keepsGroups {
+			e.exchange.close()
+		}
 	}
 }
 
@@ -120,8 +127,7 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		}
 		defer release()
 	}
-	e.executor = e.thread.NewExecutor(e.plan)
-	defer e.executor.Close()
+	defer e.openState()()
 	e.executor.RestrictRange(neededRange)
 	files, err := e.countListedRows(ctx, listing.Files)
 	if err != nil {
@@ -144,25 +150,49 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 			fmt.Sprintf("workers: %d in the shard, %d tasks, %d object reads", len(e.shard), schedule.taskCount, e.stats.ObjectReads),
 		})}, nil
 	}
-	if err := seed.Save(ctx, e.thread, e.executor, e.stats.PresentFields); err != nil {
+	if err := e.saveSeed(ctx, seed); err != nil {
 		return nil, err
 	}
 	return e.finalizeResult(ctx, listing, e.stats.FilesScanned > 0 || e.countExcludedFiles() > 0)
 }
 
-// finalizeResult renders the state of e.executor. hasFiles reports that e.stats.PresentFields comes from at least one file.
+// saveSeed offers the state to the plan's slices, unless it is too large for one worker. seed may be nil.
+func (e *execution) saveSeed(ctx context.Context, seed *timeslice.Seed) error {
+	if seed == nil {
+		return nil
+	}
+	isGathered, err := e.exchange.gatherGroups(ctx)
+	if err != nil {
+		return err
+	} else if !isGathered {
+		seed.Bypass()
+		return nil
+	}
+	return seed.Save(ctx, e.thread, e.executor, e.stats.PresentFields)
+}
+
+// finalizeResult renders the state of e.executor and e.exchange. hasFiles reports that e.stats.PresentFields comes from at least one file.
 func (e *execution) finalizeResult(ctx context.Context, listing *catalogclient.Listing, hasFiles bool) (_ *queryclient.Response, err error) {
 	response := &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	warnings := slices.Clone(e.plan.Warnings)
 	if hasFiles {
-		warnings = append(warnings, e.plan.ListFieldWarnings(e.stats.PresentFields, !e.executor.IsEmpty())...)
+		warnings = append(warnings, e.plan.ListFieldWarnings(e.stats.PresentFields, !e.executor.IsEmpty() || e.exchange.hasOutputs())...)
 	}
-	err = e.thread.Run(ctx, func() error {
-		var runParallel exec.ParallelRunner
-		if !e.lowMemory {
-			runParallel = e.thread.RunParallel
+	if e.exchange.isLarge() {
+		if err = e.exchange.completeStates(ctx); err == nil && !e.keepsGroups {
+			err = e.exchange.drainRows(ctx)
 		}
-		result, err := e.executor.Finalize(runParallel)
+		if e.isKeptInPartitions = e.keepsGroups; err != nil {
+			return nil, err
+		}
+	}
+	err = e.thread.Run(ctx, func() (err error) {
+		if e.keepsGroups && !e.isKeptInPartitions {
+			if e.keptGroups, err = e.executor.EncodePartial(); err != nil {
+				return err
+			}
+		}
+		result, err := e.executor.Finalize()
 		if err == nil {
 			response.Result, response.Result.Warnings = *result, slices.Concat(warnings, result.Warnings)
 			e.neededRange = e.executor.GetNeededRange()
@@ -183,25 +213,27 @@ func (e *execution) estimateRowCount(files []catalogclient.File) int64 {
 	return sumRowCounts(files)
 }
 
-// createSchedule selects the shard, with this node first, and assigns the files to its healthy workers.
-func (e *execution) createSchedule(files []catalogclient.File) *schedule {
+// selectShard sets e.shard for a query over byteCount bytes of files, with this node first, and returns the names of its healthy workers.
+func (e *execution) selectShard(byteCount int64) (workerNames []string) {
 	dependencies := &e.coordinator.dependencies
-	e.shard = []routing.Node{{Name: dependencies.Name, IsLive: true}}
-	workerNames := []string{dependencies.Name}
-	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(sumSizes(files))))
+	e.shard, workerNames = []routing.Node{{Name: dependencies.Name, URL: dependencies.URL, IsLive: true}}, []string{dependencies.Name}
+	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(byteCount)))
 	for i, node := range shard {
-		if node.Name == dependencies.Name {
+		if node.Name == dependencies.Name || slices.Contains(e.lostWorkers, node.Name) {
 			continue
 		}
 		if e.shard = append(e.shard, node); i < healthyCount {
 			workerNames = append(workerNames, node.Name)
 		}
 	}
-	tasksPerWorker := maxTasksPerWorker
-	if e.lowMemory {
-		tasksPerWorker = 1
-	}
-	created := newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	e.healthyCount = len(workerNames)
+	return workerNames
+}
+
+// createSchedule selects the shard, and assigns the files to its healthy workers.
+func (e *execution) createSchedule(files []catalogclient.File) *schedule {
+	workerNames := e.selectShard(sumSizes(files))
+	created := newSchedule(files, e.plan.TimeOrder, workerNames, maxTasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 	created.placedFiles = e.coordinator.placements.placeFiles(&e.request.Tenant, files, workerNames)
 	if e.plan.TimeOrder == plan.Unordered && hasManySmallFiles(files) {
 		created.spreadSmallFiles()
@@ -211,136 +243,6 @@ func (e *execution) createSchedule(files []catalogclient.File) *schedule {
 		created.enableProbes()
 	}
 	return created
-}
-
-func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh bool) error {
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	loads := e.tenant.loads.openAccount(schedule.workerNames)
-	defer loads.close()
-	outcomes := make(chan taskOutcome, 1)
-	for {
-		neededRange := e.executor.GetNeededRange()
-		partialTimer := e.scanProgress.publishIfDue(ctx)
-		for task := schedule.startTask(neededRange); task != nil; {
-			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !e.isRepeated && !e.lowMemory && !task.isProbe)}
-			run := func() {
-				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
-					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
-					NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory, BytesPerWorker: schedule.bytesPerWorker,
-				})
-				select {
-				case outcomes <- outcome:
-				case <-ctx.Done():
-				}
-			}
-			if task = schedule.startTask(neededRange); schedule.runningCount == 1 && partialTimer == nil {
-				run() // No other outcome can arrive meanwhile, so the channel has room.
-			} else {
-				running.Go(run)
-			}
-		}
-		if schedule.runningCount == 0 {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-partialTimer:
-		case outcome := <-outcomes:
-			if outcome.err != nil {
-				return outcome.err
-			}
-			if loads.removeTask(outcome.workerIndex, outcome.task.byteCount); outcome.result.IsTenantBusy {
-				e.tenant.loads.markBusy()
-			}
-			if err := e.mergeResult(ctx, outcome.result); err != nil {
-				return err
-			}
-			e.scanProgress.finishFiles(outcome.task.files, outcome.result.DeferredFiles, outcome.result.Stats)
-			schedule.finishTask(outcome.task, outcome.result.DeferredFiles...)
-		}
-	}
-}
-
-// runTask runs a task on its worker or, if that fails, on the next ones of the shard. The result is
-// charged to the query's memory until mergeResult.
-func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Task) (result *worker.Result, err error) {
-	defer e.query.RecoverPanic(&err)
-	dependencies := &e.coordinator.dependencies
-	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Query: e.request.Query, Task: task}
-	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
-	// The last attempt is on this node, since workers of another release do not have its task procedure.
-	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {
-		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
-	}
-	if err := e.chargeReads(ctx, 0); err != nil {
-		return nil, err
-	}
-	start := time.Now()
-	result, err = routing.Call(ctx, dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (*worker.Result, error) {
-		if node.Name != candidates[0].Name {
-			e.coordinator.metrics.movedTasks.Inc()
-		}
-		if node.Name == dependencies.Name {
-			return dependencies.Worker.RunLocalTask(ctx, e.plan, request)
-		}
-		return dependencies.SendTask(ctx, node, request)
-	})
-	if err != nil {
-		if ctx.Err() != nil {
-			// Otherwise a client that disconnects before each result would read without limit.
-			_ = e.chargeReads(ctx, estimateReadBytes(task.Files, time.Since(start)))
-		}
-		return nil, err
-	}
-	e.progress.addCPUTime(result.CPUTime)
-	if byteCount := result.Stats.Scan.BytesRead; byteCount > 0 {
-		if err := e.chargeReads(ctx, byteCount); err != nil {
-			return nil, err
-		}
-	}
-	return result, e.query.Budget().Reserve(result.ComputeSize())
-}
-
-// chargeReads charges byteCount to the tenant's read rate, and waits while the tenant is over it.
-func (e *execution) chargeReads(ctx context.Context, byteCount int64) error {
-	debt := e.tenant.chargeReads(byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond)
-	if debt <= 0 {
-		return nil
-	}
-	return e.progress.measureWait(throttled, func() error {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(debt):
-			return nil
-		}
-	})
-}
-
-// estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the
-// object store could have read them.
-func estimateReadBytes(files []catalogclient.File, elapsed time.Duration) int64 {
-	return min(sumSizes(files), int64(elapsed.Seconds()*worker.StreamBytesPerSecond))
-}
-
-func (e *execution) mergeResult(ctx context.Context, result *worker.Result) error {
-	defer e.query.Budget().Release(result.ComputeSize())
-	e.stats.Add(result.Stats)
-	return e.thread.Run(ctx, func() error {
-		if err := failpoint.Hit("query-worker/merge"); err != nil {
-			return err
-		}
-		for _, partial := range result.Partials {
-			if err := e.executor.Merge(partial); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 func sumRowCounts(files []catalogclient.File) (rowCount int64) {

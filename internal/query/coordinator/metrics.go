@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	queries, restarts *prometheus.CounterVec
-	duration          prometheus.Histogram
-	movedTasks        prometheus.Counter
+	queries, restarts                     *prometheus.CounterVec
+	duration                              prometheus.Histogram
+	movedTasks, mergeTasks, memoryRetries prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,6 +27,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",
+		}),
+		mergeTasks: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_query_merge_tasks_total", Help: "Tasks on this worker that merged partitions of the groups that workers held.",
+		}),
+		memoryRetries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_query_memory_retries_total", Help: "Tasks that ran out of memory, and were run again beside fewer others.",
 		}),
 		restarts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file, a shortage of memory or an update of their slices, by error code.",

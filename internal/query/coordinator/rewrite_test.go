@@ -79,8 +79,8 @@ var rewriteGrammar = map[string][]string{
 	"<digit>":     {"1", "2", "3"},
 }
 
-// createMixedKindCluster stores events with few distinct times, and with equal values in different representations.
-func createMixedKindCluster(t *testing.T) *coordinatortest.Cluster {
+// createMixedKindStorage stores events with few distinct times, and with equal values in different representations.
+func createMixedKindStorage(t *testing.T) *coordinatortest.Storage {
 	storage, random := coordinatortest.NewStorage(), rand.New(rand.NewPCG(1, 2))
 	values := []any{int64(7), 7.0, "7", "7.0", int64(1), 1.0, int64(0), 0.0, math.Copysign(0, -1), 2.5, true, "true", "-", nil}
 	// The last four change their length or have several lowercase forms.
@@ -100,12 +100,12 @@ func createMixedKindCluster(t *testing.T) *coordinatortest.Cluster {
 			storage.Commit(t, stream, events)
 		}
 	}
-	return coordinatortest.NewCluster(storage, 2, defaultConfig)
+	return storage
 }
 
 func TestRewritesDoNotChangeResults(t *testing.T) {
 	t.Parallel()
-	cluster, changedPlanCounts := createMixedKindCluster(t), map[plan.Rewrites]int{}
+	cluster, changedPlanCounts := coordinatortest.NewCluster(createMixedKindStorage(t), 2, defaultConfig), map[plan.Rewrites]int{}
 	for seed := range *rewriteQueryCount {
 		sql := expandSymbols(rand.New(rand.NewPCG(seed, 0)), rewriteGrammar, "<statement>", 2+int(seed%3))
 		request := newRequest(sql)

@@ -27,7 +27,8 @@ func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, g
 		Worker:          w,
 		Catalog:         files,
 		Router:          queryclient.NewRouter(n.RPC, getView, n.Name),
-		SendTask:        newTaskSender(n.RPC, w).sendTask,
+		URL:             n.URL,
+		Peers:           newRPCPeers(n.RPC, w),
 		UsesCheckpoints: func() bool { return getView().ClusterVersion >= release.ClusterVersion3 },
 		Metrics:         n.Metrics,
 	})
@@ -40,7 +41,7 @@ func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, g
 		}
 		return c.Query(ctx, request)
 	})
-	taskProcedure.Handle(n.Mux, w.ServeTask)
+	c.servePeers(n)
 	queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 }
 

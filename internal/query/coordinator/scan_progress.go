@@ -84,7 +84,7 @@ func (s *scanProgress) publishIfDue(ctx context.Context) <-chan time.Time {
 	if !e.progress.isPartialDue() {
 		return time.After(partialInterval / 4)
 	}
-	if s.hasUnpublishedFiles = false; e.executor.GetMemorySize() > maxPreviewedStateBytes {
+	if s.hasUnpublishedFiles = false; e.executor.GetMemorySize() > maxPreviewedStateBytes || e.exchange.hasOutputs() {
 		return nil
 	}
 	// An expression may fail over some of the rows only, so the failure of a partial result is not the query's.

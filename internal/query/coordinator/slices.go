@@ -60,11 +60,12 @@ func (e *execution) readSlices(ctx context.Context, listing *catalogclient.Listi
 		if response, err = e.finalizeSlices(ctx, result); err == nil && listing.Snapshot == 0 {
 			*listing = result.Listing
 		}
-		if !errors.Is(err, codec.ErrMalformedPartial) {
+		if errors.Is(err, codec.ErrMalformedPartial) {
+			e.window.Discard()
+		} else if !isMemoryError(err) { // A scan can divide the groups among the workers.
 			return response, err
 		}
-		e.window.Discard()
-	} else if !errors.Is(err, timeslice.ErrUnavailable) {
+	} else if !errors.Is(err, timeslice.ErrUnavailable) && !isMemoryError(err) {
 		return nil, err
 	}
 	if e.stats = (queryresult.Stats{}); listing.Snapshot != 0 {

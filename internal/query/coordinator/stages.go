@@ -8,12 +8,11 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/exec"
-	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
-	"github.com/zorvane/zorvane/internal/query/relation"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
@@ -59,7 +58,10 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 	// A subquery's values are compiled into the plans, so that they prune files as literals do.
 	for len(e.plan.PendingSubqueries) > 0 {
 		number := e.plan.PendingSubqueries[0]
-		result, err := s.runStage(ctx, number)
+		result, err := s.runStage(ctx, s.newStageExecution(number))
+		if err == nil {
+			err = e.query.Budget().Reserve(int64(len(result.Rows)))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -68,7 +70,7 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 			return nil, err
 		}
 	}
-	result, err := s.runStage(ctx, 0)
+	result, err := s.runStage(ctx, s.newStageExecution(0))
 	if err != nil {
 		return nil, err
 	}
@@ -97,84 +99,47 @@ func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan) (*c
 	return listing, nil
 }
 
-// runStage returns the result of a stage, which stays charged to the query.
-func (s *stagedExecution) runStage(ctx context.Context, number int) (result *queryresult.Result, err error) {
-	if stage := s.root.plan.Stages[number]; stage.Input != nil {
-		result, err = s.computeStage(ctx, stage)
-	} else {
-		result, err = s.scanStage(ctx, stage)
-	}
-	if err != nil || number == 0 {
-		return result, err
-	}
-	return result, s.root.query.Budget().Reserve(int64(len(result.Rows)))
+// newStageExecution returns the execution of the stage with number, which runStage runs.
+func (s *stagedExecution) newStageExecution(number int) *execution {
+	request := s.request
+	request.Query.Stage = number
+	return s.root.newChild(&request, s.root.plan.Stages[number])
 }
 
-func (s *stagedExecution) scanStage(ctx context.Context, stage *plan.Plan) (*queryresult.Result, error) {
-	root, request, listing := s.root, s.request, s.listings[stage.Stage]
-	request.Query.Stage = stage.Stage
+// runStage returns the result of a stage, which is not charged to the query.
+func (s *stagedExecution) runStage(ctx context.Context, run *execution) (*queryresult.Result, error) {
+	stage := run.plan
+	if stage.Input != nil {
+		return s.computeStage(ctx, run)
+	}
+	listing := s.listings[stage.Stage]
 	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return !stage.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
-	response, err := root.newChild(&request, stage).scanWithWarnings(ctx, listing)
+	if err := checkListedRowCount(stage, listing.Files); err != nil {
+		return nil, err
+	}
+	response, err := run.scanWithWarnings(ctx, listing)
 	if err != nil {
 		return nil, err
 	}
-	root.stats.Add(response.Stats)
+	s.root.stats.Add(response.Stats)
 	s.warnings = append(s.warnings, response.Result.Warnings...)
 	return &response.Result, nil
 }
 
-func (s *stagedExecution) computeStage(ctx context.Context, stage *plan.Plan) (result *queryresult.Result, err error) {
-	inputs := map[int]*queryresult.Result{}
-	for _, number := range stage.Input.ListStages() {
-		if inputs[number], err = s.runStage(ctx, number); err != nil {
-			return nil, err
-		}
-	}
-	budget, thread := &countingBudget{Budget: s.root.query.Budget()}, s.root.thread
-	for _, input := range inputs {
-		budget.byteCount += int64(len(input.Rows))
-	}
-	defer func() { budget.Release(budget.byteCount) }()
-	err = thread.Run(ctx, func() error {
-		table, err := relation.Build(stage.Input, inputs, budget.Reserve, thread.Yield)
-		if err != nil {
-			return err
-		}
-		if result, err = executeOverTable(thread, stage, table); err != nil {
-			return err
-		}
-		s.warnings = slices.Concat(s.warnings, table.Warnings, result.Warnings)
-		for _, warningScan := range stage.WarningScans {
-			scanned, err := executeOverTable(thread, warningScan.Plan, table)
-			if err != nil {
-				return err
-			}
-			s.warnings = append(s.warnings, warningScan.ListWarnings(scanned.Rows)...)
-		}
+// checkListedRowCount refuses a stage without a scan if it would return all events of files, and those are too many.
+func checkListedRowCount(stage *plan.Plan, files []catalogclient.File) error {
+	if stage.Shape != plan.Events || len(stage.Filter) > 0 || stage.Distinct || stage.Limit != plan.NoLimit || stage.Cursor != nil {
 		return nil
-	})
-	return result, err
-}
-
-func executeOverTable(thread *worker.Thread, p *plan.Plan, table relation.Table) (*queryresult.Result, error) {
-	executor := thread.NewExecutor(p)
-	defer executor.Close()
-	if err := executor.AddColumns(table.Columns, table.Counts, table.RowCount); err != nil {
-		return nil, err
 	}
-	return executor.Finalize(nil)
-}
-
-// countingBudget sums its reservations, so that they can be released at once.
-type countingBudget struct {
-	vector.Budget
-	byteCount int64
-}
-
-func (b *countingBudget) Reserve(byteCount int64) error {
-	err := b.Budget.Reserve(byteCount)
-	if err == nil {
-		b.byteCount += byteCount
+	rowCount := -stage.Offset
+	for index := range files {
+		if stage.TimeRange.Contains(worker.GetTimeRange(&files[index])) {
+			rowCount += files[index].RowCount
+		}
 	}
-	return err
+	if rowCount <= stage.MaxRowCount {
+		return nil
+	}
+	return apierror.New(apierror.Invalid, rpc.CodeResultTooLarge, "a subquery or a side of a join has at least %d rows, more than the limit of %d rows; add a LIMIT or a filter",
+		rowCount, stage.MaxRowCount)
 }

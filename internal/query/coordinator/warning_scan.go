@@ -43,7 +43,7 @@ func (e *execution) scanWithWarnings(ctx context.Context, listing *catalogclient
 // newChild returns an execution that shares the ID of e, and so its memory limit.
 func (e *execution) newChild(request *queryclient.Request, compiled *plan.Plan) *execution {
 	return &execution{
-		coordinator: e.coordinator, request: request, plan: compiled, tenant: e.tenant, progress: e.progress, lowMemory: e.lowMemory,
+		coordinator: e.coordinator, request: request, plan: compiled, tenant: e.tenant, progress: e.progress, lostWorkers: e.lostWorkers,
 		bypassesSlices: e.bypassesSlices, id: e.id, query: e.query, thread: e.thread,
 	}
 }

@@ -37,6 +37,7 @@ func (c *columnBatch) LoadVector(leaf *plan.Expression, selection []uint32) *vec
 
 // AddColumns adds the rowCount rows of the plan's Input. If counts is set, it adds row i counts[i] times.
 func (e *Executor) AddColumns(columns [][]value.Value, counts []value.Value, rowCount int) error {
+	e.hasInput = e.hasInput || rowCount > 0
 	return e.runtime.Run(0, func(w *vector.Workspace) {
 		batch := &columnBatch{storage: &w.FrameArena, columns: columns}
 		for row := range uint32(rowCount) {

@@ -162,7 +162,7 @@ func TestYieldInterruptsLongOperations(t *testing.T) {
 	require.NoError(t, err)
 	isCancelled = true
 	require.ErrorIs(t, merger.Merge(partial), errCancelled)
-	_, err = scanner.Finalize(nil)
+	_, err = scanner.Finalize()
 	require.ErrorIs(t, err, errCancelled)
 
 	// One match of this pattern would take minutes.
@@ -237,7 +237,7 @@ func FuzzMerge(f *testing.F) {
 		defer executor.Close()
 		err := executor.Merge(queryresult.Partial{piece})
 		if err == nil {
-			_, err = executor.Finalize(nil)
+			_, err = executor.Finalize()
 		}
 		require.True(t, err == nil || errors.Is(err, codec.ErrMalformedPartial), err)
 	})

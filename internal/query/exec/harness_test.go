@@ -2,6 +2,7 @@ package exec_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -12,10 +13,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -173,13 +174,47 @@ func drawExecution(random *rand.Rand) execution {
 	return x
 }
 
-// runParallel implements exec.ParallelRunner.
-func (x execution) runParallel(count int, run func(int, exec.Options) error) error {
-	var group errgroup.Group
-	for index := range count {
-		group.Go(func() error { return run(index, exec.Options{Budget: x.options.Budget}) })
+// drainByPartition drains the sets and then the states of root, each in two ranges of partitions, as the workers of an exchange do.
+func (x execution) drainByPartition(p *plan.Plan, root *exec.Executor) error {
+	states, sets, err := root.TakePartitions()
+	if err != nil {
+		return err
 	}
-	return group.Wait()
+	drainRanges := func(drain func(*exec.Executor) error, inputs ...*aggregate.PartitionedGroups) error {
+		for _, partitions := range []aggregate.PartitionRange{{End: 20}, {First: 20, End: aggregate.PartitionCount}} {
+			var partial queryresult.Partial
+			for _, input := range inputs {
+				partial = input.AppendRange(partial, partitions)
+			}
+			merger := exec.NewPartitionExecutor(p, x.options)
+			err := merger.Merge(partial)
+			if err == nil {
+				err = drain(merger)
+			}
+			if merger.Close(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err = drainRanges(func(merger *exec.Executor) error {
+		if err := merger.DrainSets(); err != nil {
+			return err
+		}
+		partial, err := merger.EncodePartial()
+		return cmp.Or(err, root.Merge(partial))
+	}, sets)
+	if err != nil || len(p.GroupKeys) == 0 {
+		return err
+	}
+	addedStates, _, err := root.TakePartitions()
+	if err != nil {
+		return err
+	}
+	return drainRanges(func(merger *exec.Executor) error {
+		rows, err := merger.DrainRows()
+		return cmp.Or(err, root.MergeRows(rows))
+	}, states, addedStates)
 }
 
 func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*queryresult.Result, queryresult.ScanStats, error) {
@@ -222,7 +257,12 @@ func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*
 		return nil, stats, err
 	}
 	stats.Add(root.GetStats())
-	result, err := root.Finalize(x.runParallel)
+	if x.usesPartials && p.CanPartition() {
+		if err := x.drainByPartition(p, root); err != nil {
+			return nil, stats, err
+		}
+	}
+	result, err := root.Finalize()
 	return result, stats, err
 }
 

@@ -13,5 +13,5 @@ func (e *Executor) Preview() (*queryresult.Result, error) {
 	if err := duplicate.Merge(partial); err != nil {
 		return nil, err
 	}
-	return duplicate.Finalize(nil)
+	return duplicate.Finalize()
 }

@@ -139,6 +139,7 @@ func init() {
 	registerJSONFunctions()
 	registerListFunctions()
 	registerOrderedItems()
+	registerJoinHash()
 	registerCasts()
 }
 

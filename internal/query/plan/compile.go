@@ -84,6 +84,7 @@ func compileStatement(request Request) (stages []*Plan, err error) {
 			root.Outputs[index] = b.requireTimeInRange(output)
 		}
 	}
+	c.partitionStages()
 	root := c.stages[0]
 	root.Explain, root.Stages, root.PendingSubqueries = statement.Explain, c.stages, c.pendingSubqueries
 	return c.stages, nil

@@ -27,6 +27,9 @@ func (p *Plan) describeStage() []string {
 	lines := []string{fmt.Sprintf("scan %s from %s through %s", p.Table, describeBound(p.TimeRange.Min), describeBound(p.TimeRange.Max))}
 	if p.Input != nil {
 		lines[0] = fmt.Sprint("read stages ", p.Input.ListStages())
+		if p.ReadsPartitions {
+			lines[0] += " by hash partition"
+		}
 		if expressions := p.Input.listExpressions(); len(expressions) > 0 {
 			lines = append(lines, "join or extend by "+p.describeList(expressions...))
 		}

@@ -8,29 +8,16 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// countInputRows makes the input stages of consumer, unless it depends on the order of rows, return each distinct row once with its count.
-// An aggregate over unnest or UNION ALL then moves as many rows as there are distinct values, not events.
-func (c *compilation) countInputRows(consumer *Plan) {
-	usedColumns, needsOrder := map[int]bool{}, false
-	consumer.WalkExpressions(func(e *Expression) {
+// findUsedColumns returns the columns of its Input that p reads, and whether it depends on the order of their rows.
+func (p *Plan) findUsedColumns() (usedColumns map[int]bool, needsOrder bool) {
+	usedColumns = map[int]bool{}
+	p.WalkExpressions(func(e *Expression) {
 		if e.Operation == Column {
 			usedColumns[e.Index] = true
 		}
 		needsOrder = needsOrder || e.Operation == RowNumber
 	})
-	if needsOrder || !c.isEnabled(CountInputRows) {
-		return
-	}
-	for input := consumer.Input; input != nil && input.Right == nil && input.Windows == nil; input = input.Left {
-		if input.Stages == nil || slices.ContainsFunc(input.Stages, func(number int) bool { return !c.stages[number].isPlainProjection() }) {
-			continue
-		}
-		input.HasCounts = true
-		for _, number := range input.Stages {
-			c.groupByOutputs(c.stages[number], input.OutputColumns, usedColumns)
-			c.countInputRows(c.stages[number])
-		}
-	}
+	return usedColumns, needsOrder
 }
 
 func (p *Plan) isPlainProjection() bool {

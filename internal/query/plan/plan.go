@@ -74,6 +74,9 @@ type Request struct {
 	WarningScan *WarningScanRequest `cbor:",omitempty"`
 	// Grid, if not empty, is the argument of Plan.WithGrid.
 	Grid Grid `cbor:",omitempty"`
+	// IgnoresInputOrder lets stage 0 read partitions if it satisfies CanIgnoreInputOrder. Its rows that tie in ORDER BY are then in the
+	// order of their hashes.
+	IgnoresInputOrder bool `cbor:",omitempty"`
 	// DisabledRewrites is empty except in tests.
 	DisabledRewrites Rewrites `cbor:",omitempty"`
 }
@@ -145,6 +148,8 @@ type Plan struct {
 	// Table is "logs", "spans" or "events", unless the plan reads Input.
 	Table string
 	Input *Input
+	// ReadsPartitions is set if Input may be computed for each hash partition of its stages by itself. Those have GroupKeys.
+	ReadsPartitions bool
 	// TimeRange is the request's range, narrowed by the WHERE clause and the cursor. Files outside it contribute nothing.
 	TimeRange TimeRange
 	// Grid is empty unless WithGrid has set it.
@@ -171,8 +176,10 @@ type Plan struct {
 
 	Shape Shape
 	// Filter holds the conjuncts of WHERE other than bounds on _time, cheapest first. Only the last can fail.
-	Filter       []*Expression
-	GroupKeys    []*Expression
+	Filter    []*Expression
+	GroupKeys []*Expression
+	// HasJoinHash is set if the first of GroupKeys alone decides the partition of a group.
+	HasJoinHash  bool
 	Accumulators []Accumulator
 	Aggregates   []Aggregate
 	Having       *Expression

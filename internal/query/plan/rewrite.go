@@ -7,8 +7,6 @@ type Rewrites uint8
 const (
 	// MergeProjections binds a subquery that only filters and computes columns as a part of its consumer.
 	MergeProjections Rewrites = 1 << iota
-	// CountInputRows passes each distinct row to an aggregation once, with its count.
-	CountInputRows
 	// GroupDistinctRows turns DISTINCT into GROUP BY.
 	GroupDistinctRows
 	// MatchWithoutLower turns a pattern match of lower(x) into ILIKE.
@@ -17,6 +15,8 @@ const (
 	HashJoinKeys
 	// NarrowTimeRange turns comparisons of _time into Plan.TimeRange, and lets a LIMIT stop the scan.
 	NarrowTimeRange
+	// PartitionInputs passes each distinct row to an aggregation once, with its count, and lets it read those by partition.
+	PartitionInputs
 	// AllRewrites has all of them.
 	AllRewrites Rewrites = 1<<iota - 1
 )

@@ -65,9 +65,7 @@ func (c *compilation) bindStage(statement *sql.Statement, outer environment, nee
 	needed.needsObject = needed.needsObject || statement.Distinct
 	b.bindFrom(statement, needed)
 	output := b.bindSelect(statement, needed)
-	if b.completePlan(b.plan); b.plan.Shape == Groups {
-		c.countInputRows(b.plan)
-	}
+	b.completePlan(b.plan)
 	return b.plan, output
 }
 

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -11,6 +12,9 @@ import (
 
 // hashEntryBytes is the size of an entry of a map[uint64]int32, with its share of empty slots.
 const hashEntryBytes = 40
+
+// maxJoinGrowth bounds the rows of a large join, as a multiple of those of its inputs.
+const maxJoinGrowth = 100
 
 // keySeed differs between processes, so that stored values cannot be chosen to collide.
 var keySeed = maphash.MakeSeed()
@@ -73,5 +77,38 @@ func (b *builder) joinTables(input *plan.Input, left, right Table) Table {
 			addPair(noRow, row)
 		}
 	}
-	return Table{Columns: append(b.selectRows(left.Columns, leftRows), b.selectRows(right.Columns, rightRows)...), RowCount: len(leftRows)}
+	joined := Table{Columns: append(b.selectRows(left.Columns, leftRows), b.selectRows(right.Columns, rightRows)...), RowCount: len(leftRows)}
+	if left.Counts != nil || right.Counts != nil {
+		joined.Counts = b.multiplyCounts(left, right, leftRows, rightRows)
+	}
+	return joined
+}
+
+// getCount returns the number of rows that row, which may be noRow, stands for.
+func (t *Table) getCount(row int32) int64 {
+	if t.Counts == nil || row == noRow {
+		return 1
+	}
+	return t.Counts[row].Bits
+}
+
+// multiplyCounts returns the count of each pair of rows. It refuses a join on keys with so few values that it would run until the timeout.
+func (b *builder) multiplyCounts(left, right Table, leftRows, rightRows []int32) []value.Value {
+	var inputCount, outputCount float64
+	for _, table := range []*Table{&left, &right} {
+		for row := range int32(table.RowCount) {
+			inputCount += float64(table.getCount(row))
+		}
+	}
+	counts := allocate[value.Value](b, len(leftRows))
+	for index := range counts {
+		leftCount, rightCount := left.getCount(leftRows[index]), right.getCount(rightRows[index])
+		counts[index], outputCount = value.NewInt(leftCount*rightCount), outputCount+float64(leftCount)*float64(rightCount)
+		b.meter.Charge(5)
+	}
+	if outputCount > max(plan.MaxIntermediateRows, maxJoinGrowth*inputCount) {
+		abortOnError(apierror.New(apierror.Invalid, "result_too_large",
+			"a join has more than the limit of %d rows, and more than %d times as many as its inputs: join on keys with more values", plan.MaxIntermediateRows, maxJoinGrowth))
+	}
+	return counts
 }

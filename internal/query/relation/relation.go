@@ -1,8 +1,9 @@
 // Package relation computes the input of a stage from the results of other stages: UNION ALL, joins, window functions and unnest.
-// It works on boxed values in one goroutine, because files are filtered and aggregated before their rows reach it.
+// It works on boxed values in one goroutine. A large input reaches it in many small batches, each with some hash partitions.
 package relation
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -25,7 +26,9 @@ type Table struct {
 
 // builder reports a failure by panicking with an abort, which Build recovers.
 type builder struct {
+	// One of results and outputs is set. Both are by stage.
 	results map[int]*queryresult.Result
+	outputs map[int][][]value.Value
 	reserve func(byteCount int64) error
 	meter   function.Meter
 	// stack holds the arguments of the calls in progress.
@@ -43,7 +46,16 @@ func abortOnError(err error) {
 
 // Build returns the rows of input, whose text shares that of results, the result of each stage by its number. It calls yield
 // periodically. It calls reserve before it allocates.
-func Build(input *plan.Input, results map[int]*queryresult.Result, reserve func(byteCount int64) error, yield func() error) (table Table, err error) {
+func Build(input *plan.Input, results map[int]*queryresult.Result, reserve func(byteCount int64) error, yield func() error) (Table, error) {
+	return (&builder{results: results, reserve: reserve}).build(input, yield)
+}
+
+// BuildFromOutputs is Build for stages whose rows are given as a column for each output. It may retain those.
+func BuildFromOutputs(input *plan.Input, outputs map[int][][]value.Value, reserve func(byteCount int64) error, yield func() error) (Table, error) {
+	return (&builder{outputs: outputs, reserve: reserve}).build(input, yield)
+}
+
+func (b *builder) build(input *plan.Input, yield func() error) (table Table, err error) {
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
@@ -53,7 +65,9 @@ func Build(input *plan.Input, results map[int]*queryresult.Result, reserve func(
 			panic(recovered)
 		}
 	}()
-	b := builder{results: results, reserve: reserve, meter: function.Meter{Checkpoint: func() { abortOnError(yield()) }}}
+	if yield != nil {
+		b.meter.Checkpoint = func() { abortOnError(yield()) }
+	}
 	table = b.buildTable(input)
 	table.Warnings = b.warnings
 	return table, nil
@@ -66,6 +80,8 @@ func (b *builder) buildTable(input *plan.Input) Table {
 		table = b.joinTables(input, b.buildTable(input.Left), b.buildTable(input.Right))
 	case input.Left != nil:
 		table = b.buildTable(input.Left)
+	case input.Stages != nil && b.outputs != nil:
+		table = b.concatenateOutputs(input)
 	case input.Stages != nil:
 		table = b.decodeResults(input)
 	}
@@ -99,6 +115,27 @@ func (b *builder) decodeResults(input *plan.Input) Table {
 			if outputs[output][row], output = v, output+1; output == len(outputs) {
 				row, output = row+1, 0
 			}
+		}
+	}
+	return table
+}
+
+func (b *builder) concatenateOutputs(input *plan.Input) Table {
+	outputs := slices.Clone(b.outputs[input.Stages[0]])
+	for _, stage := range input.Stages[1:] {
+		for index, added := range b.outputs[stage] {
+			outputs[index] = append(append(allocate[value.Value](b, len(outputs[index])+len(added))[:0], outputs[index]...), added...)
+		}
+	}
+	table := Table{Columns: make([][]value.Value, input.ColumnCount), RowCount: len(outputs[0])}
+	for index := range outputs {
+		if outputs[index] == nil {
+			outputs[index] = []value.Value{} // A nil column would be one that nothing reads.
+		}
+		if index < len(input.OutputColumns) {
+			table.Columns[input.OutputColumns[index]] = outputs[index]
+		} else {
+			table.Counts = outputs[index]
 		}
 	}
 	return table

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -24,22 +25,40 @@ type tenantMemory struct{ usedBytes int64 }
 
 func (p *memoryPool) computeSharedCapacity() int64 { return p.capacity / 4 * 3 }
 
-// queryMemory is the vector.Budget of one query on one worker.
+// queryMemory is the memory of one query on one worker. As a vector.Budget it serves the scans, which the coordinator can run
+// again beside fewer others. What they give way to cannot be repeated so simply: mergeBudget serves the merges and the held outputs.
+//
+// Invariants:
+//  1. mergeBytes never exceeds limit, and neither does usedBytes after a scan's reservation.
+//  2. Unless isSequential is set, scans leave a quarter of what the merges do not use. So usedBytes exceeds limit only after a
+//     merge grew by more than that, and only until the running scans fail or end.
 type queryMemory struct {
-	pool      *memoryPool
-	tenant    *tenantMemory
-	limit     int64
-	usedBytes int64
+	pool   *memoryPool
+	tenant *tenantMemory
+	limit  int64
+	// isSequential is set once the query runs one task at a time.
+	isSequential atomic.Bool
+	// usedBytes includes mergeBytes.
+	usedBytes, mergeBytes int64
 }
 
 // Reserve implements vector.Budget.
 func (m *queryMemory) Reserve(byteCount int64) error {
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	available := m.limit
+	if !m.isSequential.Load() {
+		available -= (m.limit - m.mergeBytes) / 4
+	}
+	return m.reserveLocked(byteCount, available-m.usedBytes)
+}
+
+// reserveLocked adds byteCount if it is at most freeBytes, and the pool has room.
+func (m *queryMemory) reserveLocked(byteCount, freeBytes int64) error {
 	pool := m.pool
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	if m.usedBytes+byteCount > m.limit {
+	if byteCount > freeBytes {
 		return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
-			"the query needs more than its memory limit of %d bytes (query_memory_bytes): narrow the time range or group by fewer values", m.limit)
+			"the query needs more than its memory limit of %d bytes on each worker (query_memory_bytes): narrow the time range or group by fewer values", m.limit)
 	}
 	available := pool.computeSharedCapacity()
 	if m.tenant.usedBytes+byteCount <= pool.capacity/32 {
@@ -57,6 +76,30 @@ func (m *queryMemory) Reserve(byteCount int64) error {
 func (m *queryMemory) Release(byteCount int64) {
 	m.pool.mutex.Lock()
 	defer m.pool.mutex.Unlock()
+	m.addLocked(-byteCount)
+}
+
+// mergeBudget is the vector.Budget of a query's merges and held outputs.
+type mergeBudget struct{ memory *queryMemory }
+
+// Reserve implements vector.Budget.
+func (b mergeBudget) Reserve(byteCount int64) error {
+	m := b.memory
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	err := m.reserveLocked(byteCount, m.limit-m.mergeBytes)
+	if err == nil {
+		m.mergeBytes += byteCount
+	}
+	return err
+}
+
+// Release implements vector.Budget.
+func (b mergeBudget) Release(byteCount int64) {
+	m := b.memory
+	m.pool.mutex.Lock()
+	defer m.pool.mutex.Unlock()
+	m.mergeBytes -= byteCount
 	m.addLocked(-byteCount)
 }
 

@@ -41,6 +41,8 @@ type Query struct {
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
+	// startedRowGroups holds the fileTurn of each large file in progress.
+	startedRowGroups *semaphore.Weighted
 	// These count what the query has added to the caches.
 	cachedRangeBytes                                      atomic.Int64
 	probedRowGroupCount, readAheadBytes, cachedBlockBytes atomic.Int64
@@ -66,16 +68,17 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 		memoryLimit := min(owner.Limits.QueryMemoryBytes, w.memory.computeSharedCapacity())
 		rank := newQueryRank(w.config.CPUSlots)
 		query = &Query{
-			worker:          w,
-			id:              id,
-			tenant:          owner,
-			state:           state,
-			interactiveJobs: w.newClassJobs(owner.ID+"/interactive", owner.Limits.Weight*interactiveWeightFactor, rank),
-			elasticJobs:     w.newClassJobs(owner.ID, owner.Limits.Weight, rank),
-			tenantReadJob:   state.reads.NewRankedJob(owner.ID, 1, &rank.value),
-			rank:            rank,
-			memory:          queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
-			parallelScans:   semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
+			worker:           w,
+			id:               id,
+			tenant:           owner,
+			state:            state,
+			interactiveJobs:  w.newClassJobs(owner.ID+"/interactive", owner.Limits.Weight*interactiveWeightFactor, rank),
+			elasticJobs:      w.newClassJobs(owner.ID, owner.Limits.Weight, rank),
+			tenantReadJob:    state.reads.NewRankedJob(owner.ID, 1, &rank.value),
+			rank:             rank,
+			memory:           queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
+			startedRowGroups: semaphore.NewWeighted(int64(w.config.countTenantScans() + maxFileScans)),
+			parallelScans:    semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
 		state.queries[id] = query
 	}
@@ -127,8 +130,14 @@ func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *pl
 	return compiled, err
 }
 
-// Budget returns the query's memory budget on this worker.
-func (q *Query) Budget() vector.Budget { return &q.memory }
+// Budget returns the query's memory budget on this worker, for what cannot be repeated as a scan can.
+func (q *Query) Budget() vector.Budget { return mergeBudget{&q.memory} }
+
+// GetScanBudget returns the part of the query's memory that Budget leaves to scans and their results.
+func (q *Query) GetScanBudget() vector.Budget { return &q.memory }
+
+// GetMemoryLimit returns the bytes that the query may use on this worker.
+func (q *Query) GetMemoryLimit() int64 { return q.memory.limit }
 
 // admitToCache reports whether the query may add size more bytes to a cache. One query fills at most
 // limit bytes, so a long scan neither displaces recent entries nor spends time on copies.

@@ -31,6 +31,9 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.
 	scanCopy := func(location string) (queryresult.Partial, queryresult.Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
+		if scan.rowGroupBytes = waitingScanBytes; task.LowMemory {
+			scan.rowGroupBytes = scanMemoryBytes
+		}
 		partial, stats, err := scan.run(ctx)
 		if err == nil && task.IsProbe {
 			task.NeededRange = scan.neededRange
@@ -75,7 +78,11 @@ type fileScan struct {
 	isProbe, isEager bool
 	// idleTables holds those of tables that no scanner has borrowed.
 	idleTables chan *scanner
-	tables     []*scanner
+	// rowGroupBytes is the memory assumed for a row group in progress.
+	rowGroupBytes int64
+	// turn is nil for a scan that may stop early.
+	turn   *fileTurn
+	tables []*scanner
 
 	mutex        sync.Mutex // guards the fields below
 	neededRange  plan.TimeRange
@@ -136,6 +143,12 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 	}
 	if s.plan.TimeOrder == plan.Unordered {
 		s.reader.query.rank.expectRowGroups(s.reader.footer, rowGroups)
+	}
+	if s.plan.TimeOrder == plan.Unordered && !s.isProbe {
+		if s.turn, err = s.reader.query.waitForFileTurn(ctx, len(rowGroups)); err != nil {
+			return nil, stats, err
+		}
+		defer s.turn.end()
 	}
 	if s.plan.Shape == plan.Events {
 		s.maxTables = 1 // Each collector of rows would render as many as the LIMIT.
@@ -198,11 +211,12 @@ func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int, expectsM
 	group := s.reader.query.newLazyGroup(len(rowGroups), s.maxScanners)
 	s.reader.decodingGroups = append(s.reader.decodingGroups, group)
 	return group.runItems(ctx, func(ctx context.Context, position int) error {
-		release, err := s.acquireScanSlot(ctx, scanMemoryBytes)
+		release, err := s.acquireScanSlot(ctx, s.rowGroupBytes)
 		if err != nil {
 			return err
 		}
 		defer release()
+		defer s.turn.finishRowGroup()
 		return s.useScanner(ctx, func(scanner *scanner) error {
 			scanner.executor.SetExpectsMatches(expectsMatches)
 			return scanner.executor.ScanRowGroup(ctx, s.reader.footer, scanner.source, rowGroups[position])

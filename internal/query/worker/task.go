@@ -32,6 +32,7 @@ type Task struct {
 	// IsProbe scans only the files in which token filters leave few row groups, and lists the others in Result.DeferredFiles.
 	// All files satisfy CanProbe.
 	IsProbe bool
+	Hold    HoldPolicy
 }
 
 // TaskRequest is a task with the query that it belongs to.
@@ -50,7 +51,10 @@ type Result struct {
 	CPUTime time.Duration
 	// IsTenantBusy reports that the tenant had used up its credit on the worker.
 	IsTenantBusy bool
-	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
+	// LostHolder, if set, names a worker whose outputs a merge task could not fetch. The task then has no result.
+	LostHolder string
+	Outputs    []Output
+	// Partials and Outputs together cover the task's files, each once, except those whose indexes are in DeferredFiles.
 	Partials []queryresult.Partial
 }
 
@@ -76,7 +80,7 @@ func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
 	if t.LowMemory {
 		return 4, 2
 	}
-	return 64, 32
+	return 64, maxFileScans
 }
 
 // ServeTask is RunTask for an RPC handler, whose ctx ends once the reply is sent. The result counts toward the worker's and the
@@ -84,7 +88,9 @@ func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
 func (w *Worker) ServeTask(ctx context.Context, request *TaskRequest) (*Result, error) {
 	result, err := w.RunTask(ctx, request)
 	if err == nil {
-		err = w.reserveResultMemory(ctx, request, result.ComputeSize())
+		query := w.OpenQuery(request.Tenant, request.QueryID)
+		defer query.Close()
+		err = query.reserveResultMemory(ctx, result.ComputeSize())
 	}
 	if err != nil {
 		return nil, err
@@ -93,9 +99,9 @@ func (w *Worker) ServeTask(ctx context.Context, request *TaskRequest) (*Result, 
 }
 
 // reserveResultMemory holds byteCount until ctx ends, outside the limit of the query.
-func (w *Worker) reserveResultMemory(ctx context.Context, request *TaskRequest, byteCount int64) error {
-	query := w.OpenQuery(request.Tenant, request.QueryID)
-	memory := &queryMemory{pool: w.memory, tenant: query.memory.tenant, limit: math.MaxInt64}
+func (q *Query) reserveResultMemory(ctx context.Context, byteCount int64) error {
+	query := q.worker.OpenQuery(q.tenant, q.id)
+	memory := &queryMemory{pool: q.worker.memory, tenant: query.memory.tenant, limit: math.MaxInt64}
 	if err := memory.Reserve(byteCount); err != nil {
 		query.Close()
 		return err
@@ -123,8 +129,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	if result.Partials, err = query.mergePartials(ctx, p, result.Partials); err != nil {
 		return nil, err
 	}
-	result.CPUTime += query.TakeCPUTime()
-	return result, nil
+	return query.holdScanResult(ctx, p, request.Task.Hold, result)
 }
 
 // RunLocalTask runs a task for the coordinator in this process, which has compiled the query to p.
@@ -133,7 +138,23 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
-	return query.scanFiles(ctx, p, request.Task)
+	if result, err = query.scanFiles(ctx, p, request.Task); err != nil {
+		return nil, err
+	}
+	if request.Task.Hold.appliesTo(result) { // It may no longer, once the keys that repeat in its files are merged.
+		if result.Partials, err = query.mergePartials(ctx, p, result.Partials); err != nil {
+			return nil, err
+		}
+	}
+	return query.holdScanResult(ctx, p, request.Task.Hold, result)
+}
+
+func (q *Query) holdScanResult(ctx context.Context, p *plan.Plan, policy HoldPolicy, result *Result) (*Result, error) {
+	if err := q.holdPartials(ctx, q.NewThread(), p, policy, result); err != nil {
+		return nil, err
+	}
+	result.CPUTime += q.TakeCPUTime()
+	return result, nil
 }
 
 // scanFiles returns one partial result for each file that has matching rows.
@@ -148,6 +169,9 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		totalBytes += task.Files[index].Size
 	}
 	defer func() { q.memory.Release(reservedBytes) }()
+	if task.LowMemory {
+		q.memory.isSequential.Store(true)
+	}
 	fileCount, _ := task.getParallelism()
 	group := q.newLazyGroup(len(task.Files), fileCount)
 	err := group.runItems(ctx, func(ctx context.Context, position int) error {

@@ -6,13 +6,15 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
 
 // Thread is a sequence of computations of one query. It computes only while it holds a CPU slot,
 // and offers the slot to other tenants about every millisecond. It is not safe for concurrent use.
 type Thread struct {
-	query *Query
+	query  *Query
+	budget vector.Budget
 	// ctx is that of the current call of Run; executors yield through a callback that has no context.
 	ctx  context.Context
 	slot fairqueue.Slot
@@ -22,8 +24,11 @@ type Thread struct {
 	acquiredAt time.Time
 }
 
-// NewThread returns a thread of the query.
-func (q *Query) NewThread() *Thread { return &Thread{query: q} }
+// NewThread returns a thread whose executors are charged to GetScanBudget.
+func (q *Query) NewThread() *Thread { return &Thread{query: q, budget: q.GetScanBudget()} }
+
+// NewMergeThread returns a thread whose executors are charged to Budget.
+func (q *Query) NewMergeThread() *Thread { return &Thread{query: q, budget: q.Budget()} }
 
 // Run calls compute with a CPU slot, and returns a panic in it as an error.
 func (t *Thread) Run(ctx context.Context, compute func() error) (err error) {
@@ -43,19 +48,7 @@ func (t *Thread) NewExecutor(p *plan.Plan) *exec.Executor {
 }
 
 func (t *Thread) getOptions() exec.Options {
-	return exec.Options{Yield: t.Yield, IsSourceVerified: true, Budget: &t.query.memory}
-}
-
-// RunParallel implements exec.ParallelRunner with a thread for each call. REQUIRES: called inside Run.
-func (t *Thread) RunParallel(count int, run func(index int, options exec.Options) error) error {
-	group := t.query.newLazyGroup(count, count)
-	return t.block(func() error {
-		return group.runItems(t.ctx, func(ctx context.Context, index int) error {
-			group.fillCPUSlots()
-			thread := t.query.NewThread()
-			return thread.Run(ctx, func() error { return run(index, thread.getOptions()) })
-		})
-	})
+	return exec.Options{Yield: t.Yield, IsSourceVerified: true, Budget: t.budget}
 }
 
 // timeSlice is the least time for which a thread keeps its slot across calls of Yield.

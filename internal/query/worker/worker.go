@@ -40,18 +40,17 @@ const (
 	// tenant, so that one tenant's stalled reads leave slots for the others.
 	readSlots      = 512
 	maxTenantReads = 192
-	// scansPerCPUSlot is the number of row groups that one tenant has in progress per CPU slot. A row
-	// group spends about ten times as long waiting for the object store as computing.
-	scansPerCPUSlot = 12
-	minTenantScans  = 32
-	maxTenantScans  = 128
-	// scanMemoryBytes is the memory assumed for one row group in progress, to keep the parallelism of
-	// a query from using up its memory limit.
-	scanMemoryBytes = vector.MaxWorkspaceSize
+	// scansPerCPUSlot is the number of row groups that one tenant has in progress per CPU slot. In a scan of
+	// two columns, a row group spends about 25 times as long waiting for the object store as computing.
+	scansPerCPUSlot = 32
+	maxTenantScans  = maxTenantReads
+	// scanMemoryBytes is the memory assumed for a scan that computes, and waitingScanBytes for one that waits for its read, as most do.
+	// They keep the parallelism of a query from using up its memory limit.
+	scanMemoryBytes, waitingScanBytes = 32 << 20, vector.MaxWorkspaceSize
 )
 
 func (c Config) countTenantScans() int {
-	return min(max(scansPerCPUSlot*c.CPUSlots, minTenantScans), maxTenantScans)
+	return min(scansPerCPUSlot*c.CPUSlots, maxTenantScans)
 }
 
 // Worker runs tasks. It is safe for concurrent use.
@@ -68,6 +67,8 @@ type Worker struct {
 	ranges                   *cache.Cache[rangeKey, []byte]
 	blocks                   *cache.Cache[blockKey, []byte]
 	filters                  *cache.Cache[filterKey, bloom.Filter]
+
+	held heldOutputs
 
 	mutex   sync.Mutex // guards tenants, their queries and each query's reference count
 	tenants map[tenant.Ref]*tenantState
@@ -113,6 +114,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
 		blocks:      cache.New[blockKey, []byte](config.BlockCacheBytes),
 		filters:     cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
+		held:        heldOutputs{exchanges: map[ExchangeKey]*heldExchange{}},
 		tenants:     map[tenant.Ref]*tenantState{},
 	}
 	w.metrics = newMetrics(w, registerer)

@@ -38,8 +38,8 @@ type Fault func(ctx context.Context) error
 // Freeze is a Fault that blocks every call until it is cancelled.
 func Freeze(ctx context.Context) error { return objstoretest.Freeze(ctx, "", "") }
 
-// NewCluster returns workerCount workers that read storage.
-func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluster {
+// NewCluster returns workerCount workers that read storage. Each of options may change the dependencies of their coordinators.
+func NewCluster(storage *Storage, workerCount int, config worker.Config, options ...func(*coordinator.Dependencies)) *Cluster {
 	c := &Cluster{workers: map[string]*worker.Worker{}, coordinators: map[string]*coordinator.Coordinator{}, faults: map[string]Fault{}}
 	nodes := make([]clusterview.Node, workerCount)
 	for i := range nodes {
@@ -50,10 +50,14 @@ func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluste
 	c.startWorker = func(name string, usesCheckpoints func() bool) *coordinator.Coordinator {
 		registry := prometheus.NewRegistry()
 		w := worker.New(config, storage.Store, slog.New(slog.DiscardHandler), registry)
-		started := coordinator.New(coordinator.Dependencies{
-			Name: name, Worker: w, Catalog: storage, Router: routing.NewRouter(getView, c.applyFault), SendTask: c.sendTask,
+		dependencies := coordinator.Dependencies{
+			Name: name, Worker: w, Catalog: storage, Router: routing.NewRouter(getView, c.applyFault), Peers: peers{c},
 			UsesCheckpoints: usesCheckpoints, Metrics: registry,
-		})
+		}
+		for _, option := range options {
+			option(&dependencies)
+		}
+		started := coordinator.New(dependencies)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.workers[name], c.coordinators[name] = w, started
@@ -119,9 +123,33 @@ func (c *Cluster) sendStatus(ctx context.Context, node routing.Node, request *qu
 	return c.coordinators[node.Name].GetStatus(ctx, request)
 }
 
-func (c *Cluster) sendTask(ctx context.Context, node routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
-	if err := c.applyFault(ctx, node); err != nil {
+// peers implements coordinator.Peers.
+type peers struct{ *Cluster }
+
+func (p peers) SendTask(ctx context.Context, node routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
+	if err := p.applyFault(ctx, node); err != nil {
 		return nil, err
 	}
-	return c.GetWorker(node.Name).RunTask(ctx, request)
+	return p.GetWorker(node.Name).RunTask(ctx, request)
+}
+
+func (p peers) SendMerge(ctx context.Context, node routing.Node, request *worker.MergeRequest) (*worker.Result, error) {
+	if err := p.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return p.coordinators[node.Name].ServeMerge(ctx, request)
+}
+
+func (p peers) FetchOutputs(ctx context.Context, node routing.Node, request *worker.FetchRequest) (*worker.Result, error) {
+	if err := p.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return p.GetWorker(node.Name).FetchOutputs(ctx, request)
+}
+
+func (p peers) RenewOutputs(ctx context.Context, node routing.Node, request *worker.RenewRequest) (*worker.RenewResponse, error) {
+	if err := p.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return p.GetWorker(node.Name).RenewOutputs(request), nil
 }

@@ -32,6 +32,7 @@ type GroupTable struct {
 // NewGroupTable returns an empty table that charges r.
 func NewGroupTable(p *plan.Plan, r *vector.Runtime, limits *SpillLimits) *GroupTable {
 	g := &GroupTable{plan: p, States: newStateTable(r, limits, 0, len(p.GroupKeys)), distinctSets: make([]*StateTable, len(p.Accumulators))}
+	g.States.hasJoinHash = p.HasJoinHash
 	g.tallies = make([]numberTally, len(p.Accumulators))
 	for index, definition := range p.Accumulators {
 		if g.States.accumulators = append(g.States.accumulators, newAccumulator(r, definition.State, &g.tallies[index])); definition.Distinct {
@@ -179,12 +180,7 @@ func (g *GroupTable) GetTable(number int) *StateTable {
 func (g *GroupTable) DrainTable(w *vector.Workspace, table *StateTable, rows *sort.RowCollector) {
 	if table == g.States {
 		table.drain(w, func(keys []*vector.Vector, groups []uint32) {
-			defer w.FrameArena.ReleaseTo(w.FrameArena.GetMark())
-			f := vector.Frame{Workspace: w, Input: groupInput{w, g, keys, groups}, Selection: vector.IdentityCodes[:len(groups)]}
-			if g.plan.Having != nil {
-				f.FilterRows(g.plan.Having)
-			}
-			rows.AddRows(&f, nil)
+			g.visitFrame(w, keys, groups, func(f *vector.Frame) { rows.AddRows(f, nil) })
 		})
 		return
 	}
@@ -198,6 +194,16 @@ func (g *GroupTable) DrainTable(w *vector.Workspace, table *StateTable, rows *so
 			g.States.accumulators[table.Number-1].addRows(&w.StepArena, rows.rowGroups, keys[last:])
 		})
 	})
+}
+
+// visitFrame calls visit with a frame that selects those of groups that satisfy HAVING.
+func (g *GroupTable) visitFrame(w *vector.Workspace, keys []*vector.Vector, groups []uint32, visit func(*vector.Frame)) {
+	defer w.FrameArena.ReleaseTo(w.FrameArena.GetMark())
+	f := vector.Frame{Workspace: w, Input: groupInput{w, g, keys, groups}, Selection: vector.IdentityCodes[:len(groups)]}
+	if g.plan.Having != nil {
+		f.FilterRows(g.plan.Having)
+	}
+	visit(&f)
 }
 
 // addMixedNumbers is state.AddRows for one argument of mixed numbers, as its integers and then its floats. It reports false for

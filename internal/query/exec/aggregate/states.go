@@ -29,12 +29,12 @@ type SpillLimits struct {
 	MinDirectGroups int
 	// MinCompactionBytes is the size of the sections below which repeated keys are left in them.
 	MinCompactionBytes int
-	// MinParallelBytes is the size of the sections that pays for one more executor that drains them.
-	MinParallelBytes int
+	// MaxLoadedBytes is the size of a partition's sections above which it is divided again before it is merged.
+	MaxLoadedBytes int
 }
 
 // DefaultSpillLimits are the limits outside tests.
-var DefaultSpillLimits = SpillLimits{MaxLiveGroups: 64 << 10, MinDirectGroups: 4 << 10, MinCompactionBytes: 4 << 20, MinParallelBytes: 2 << 20}
+var DefaultSpillLimits = SpillLimits{MaxLiveGroups: 64 << 10, MinDirectGroups: 4 << 10, MinCompactionBytes: 4 << 20, MaxLoadedBytes: 8 << 20}
 
 // StateTable holds the accumulators' states for each combination of keys.
 //
@@ -64,10 +64,10 @@ type StateTable struct {
 	// The first large batch decides, and later each spill and compaction.
 	skipsLookups, hasEstimate bool
 
-	// pieces and partitions are nil until the table has spilled. partitions lists the sections within pieces.
-	pieces                        queryresult.Partial
-	Partitions                    [][][]byte
-	SpilledBytes, compactionBytes int
+	// hasJoinHash is that of the plan. The first key then decides the partition, unless it is NULL.
+	hasJoinHash     bool
+	spilled         sectionStore
+	compactionBytes int
 }
 
 func newStateTable(r *vector.Runtime, limits *SpillLimits, number, keyCount int) *StateTable {
@@ -116,11 +116,11 @@ func (t *StateTable) addGroups(w *vector.Workspace, keys []*vector.Vector, updat
 		groups := vector.NewSequence(&w.StepArena, liveCount, len(keys[0].Codes))
 		t.extendAccumulators(liveCount + len(groups))
 		update(groups)
-		t.spillGroups(w, keys, groups)
+		t.spillGroups(w, &t.spilled, keys, groups)
 		t.truncateAccumulators(liveCount)
 	} else if t.updateLiveGroups(w, keys, update); len(keys) > 0 && t.keys.getGroupCount() > t.limits.MaxLiveGroups {
 		t.skipsLookups = t.lookupCount < 2*t.keys.getGroupCount()
-		t.SpillLiveGroups(w)
+		t.spillLiveGroups(w, &t.spilled)
 	}
 	t.compactIfDue(w)
 }
@@ -151,21 +151,26 @@ func (t *StateTable) reset() {
 	t.lookupCount = 0
 }
 
-// SpillLiveGroups moves the live groups to the partitions.
-func (t *StateTable) SpillLiveGroups(w *vector.Workspace) {
-	t.keys.visitGroups(&w.StepArena, func(keys []*vector.Vector, groups []uint32) { t.spillGroups(w, keys, groups) })
+// spillLiveGroups moves the live groups to the partitions of store.
+func (t *StateTable) spillLiveGroups(w *vector.Workspace, store *sectionStore) {
+	t.keys.visitGroups(&w.StepArena, func(keys []*vector.Vector, groups []uint32) { t.spillGroups(w, store, keys, groups) })
 	t.reset()
 }
 
-// spillGroups adds the states of groups, whose keys are the rows of keys, to the partitions.
-func (t *StateTable) spillGroups(w *vector.Workspace, keys []*vector.Vector, groups []uint32) {
+// spillGroups adds the states of groups, whose keys are the rows of keys, to the partitions of store.
+func (t *StateTable) spillGroups(w *vector.Workspace, store *sectionStore, keys []*vector.Vector, groups []uint32) {
 	defer w.StepArena.ReleaseTo(w.StepArena.GetMark())
-	hashes, writer := hashRows(w, keys), newSectionWriter(&w.StepArena, keys, groups, t.accumulators)
+	hashes, writer := t.hashPartitionKeys(w, keys), newSectionWriter(&w.StepArena, keys, groups, t.accumulators)
+	if store.skippedHashBits > 0 {
+		for row := range hashes {
+			hashes[row] <<= store.skippedHashBits
+		}
+	}
 	blockSize := len(hashes)/((len(hashes)+spillBlockSize-1)/spillBlockSize) + 1
 	for first := 0; first < len(hashes); first += blockSize {
 		mark := w.StepArena.GetMark()
 		blockRows := partitionRows(&w.StepArena, hashes[first:min(first+blockSize, len(hashes))], first)
-		t.spillPiece(w, func(out *codec.Encoder) {
+		t.spillPiece(w, store, func(out *codec.Encoder) {
 			for partition, rows := range blockRows {
 				if len(rows) > 0 {
 					writePartitioned(out, partition, func(out *codec.Encoder) { writer.writeSection(out, rows) })
@@ -174,6 +179,22 @@ func (t *StateTable) spillGroups(w *vector.Workspace, keys []*vector.Vector, gro
 		})
 		w.StepArena.ReleaseTo(mark)
 	}
+}
+
+// hashPartitionKeys returns the hashes that decide the partitions. A row with a NULL join key matches no other, so those are spread.
+func (t *StateTable) hashPartitionKeys(w *vector.Workspace, keys []*vector.Vector) []int64 {
+	if !t.hasJoinHash {
+		return hashRows(w, keys)
+	}
+	hashes := hashRows(w, keys[:1])
+	if slices.Contains(hashes, 0) {
+		for row, hash := range hashRows(w, keys) {
+			if hashes[row] == 0 {
+				hashes[row] = hash
+			}
+		}
+	}
+	return hashes
 }
 
 // partitionRows returns the ascending rows of each partition. Row firstRow+i has hashes[i].
@@ -213,33 +234,12 @@ func (t *StateTable) encodePiece(w *vector.Workspace, write func(*codec.Encoder)
 	})
 }
 
-// spillPiece adds the piece of the partitioned sections that write encodes.
-func (t *StateTable) spillPiece(w *vector.Workspace, write func(*codec.Encoder)) {
+// spillPiece adds the piece of the partitioned sections that write encodes to store.
+func (t *StateTable) spillPiece(w *vector.Workspace, store *sectionStore, write func(*codec.Encoder)) {
 	piece := t.encodePiece(w, write)
 	in := codec.OpenPiece(w, piece)
 	in.ReadIndex(t.Number + 1)
-	t.addPiece(in, piece)
-}
-
-// addPiece retains piece, whose sections in has not read.
-func (t *StateTable) addPiece(in *codec.Decoder, piece []byte) {
-	t.Memory.Charge(len(piece))
-	t.SpilledBytes += len(piece)
-	t.pieces, t.Partitions = vector.AppendCharged(t.Runtime, t.pieces, piece), vector.ExtendSlice(t.Runtime, t.Partitions, PartitionCount)
-	for len(in.Data) > 0 {
-		partition := in.ReadIndex(PartitionCount)
-		section := in.ReadFixed(int(binary.LittleEndian.Uint32(in.ReadFixed(4))))
-		t.Partitions[partition] = vector.AppendCharged(t.Runtime, t.Partitions[partition], section)
-	}
-}
-
-// loadPartition merges the sections of a partition into the live table, which does not spill.
-func (t *StateTable) loadPartition(w *vector.Workspace, partition int) {
-	for _, section := range t.Partitions[partition] {
-		in := codec.Decoder{Runtime: w.Runtime, Temporary: &w.StepArena, Data: section}
-		t.mergeSection(w, &in, t.updateLiveGroups)
-		in.Require(len(in.Data) == 0)
-	}
+	store.addPiece(in, piece)
 }
 
 func (t *StateTable) mergeSection(w *vector.Workspace, in *codec.Decoder, add func(*vector.Workspace, []*vector.Vector, func(groups []uint32))) {
@@ -263,39 +263,39 @@ func (t *StateTable) encodeLiveGroups(w *vector.Workspace, consume func(write fu
 
 // compactIfDue merges the sections of each partition. The first one that has any is the sample that shows whether it pays.
 func (t *StateTable) compactIfDue(w *vector.Workspace) {
-	if t.SpilledBytes < max(t.compactionBytes, t.limits.MinCompactionBytes) {
+	if t.spilled.byteCount < max(t.compactionBytes, t.limits.MinCompactionBytes) {
 		return
 	}
-	t.SpillLiveGroups(w)
-	previousBytes, previousPieceCount, isSample := t.SpilledBytes, len(t.pieces), true
-	for partition, sections := range t.Partitions {
-		if len(sections) == 0 {
-			continue
-		}
-		if t.loadPartition(w, partition); isSample && t.lookupCount < 2*t.keys.getGroupCount() {
-			t.reset()
-			t.compactionBytes = 2 * t.SpilledBytes
-			return
-		}
-		clear(sections)
-		t.Partitions[partition], isSample = sections[:0], false
-		t.encodeLiveGroups(w, func(write func(*codec.Encoder)) {
-			t.spillPiece(w, func(out *codec.Encoder) { writePartitioned(out, partition, write) })
+	t.spillLiveGroups(w, &t.spilled)
+	t.mergeSections(w, t.spilled.partitions[slices.IndexFunc(t.spilled.partitions, func(sections [][]byte) bool { return len(sections) > 0 })])
+	hasRepeatedKeys := t.lookupCount >= 2*t.keys.getGroupCount()
+	if t.reset(); hasRepeatedKeys {
+		t.compact(w)
+	}
+	t.compactionBytes = 2 * t.spilled.byteCount
+}
+
+// compact leaves one state for each group. REQUIRES: the table has spilled.
+func (t *StateTable) compact(w *vector.Workspace) {
+	t.spillLiveGroups(w, &t.spilled)
+	var compacted sectionStore
+	for partition := range t.spilled.partitions {
+		t.loadPartition(w, partition, func() {
+			t.encodeLiveGroups(w, func(write func(*codec.Encoder)) {
+				t.spillPiece(w, &compacted, func(out *codec.Encoder) { writePartitioned(out, partition, write) })
+			})
 		})
-		t.reset()
 	}
 	// An old piece has sections of all partitions, so it is freed only now.
-	t.pieces = slices.Delete(t.pieces, 0, previousPieceCount)
-	t.Memory.Charge(-previousBytes)
-	t.SpilledBytes -= previousBytes
-	t.compactionBytes, t.skipsLookups = 2*t.SpilledBytes, false
+	t.spilled.release(t.Runtime)
+	t.spilled, t.skipsLookups = compacted, false
 }
 
 // AppendPieces appends the state of the table to partial.
 func (t *StateTable) AppendPieces(w *vector.Workspace, partial queryresult.Partial) queryresult.Partial {
-	if t.Partitions != nil {
-		t.SpillLiveGroups(w)
-		return append(partial, t.pieces...)
+	if t.spilled.partitions != nil {
+		t.spillLiveGroups(w, &t.spilled)
+		return append(partial, t.spilled.pieces...)
 	}
 	t.encodeLiveGroups(w, func(write func(*codec.Encoder)) {
 		partial = append(partial, t.encodePiece(w, func(out *codec.Encoder) {
@@ -315,27 +315,21 @@ func (t *StateTable) merge(w *vector.Workspace, in *codec.Decoder, piece []byte)
 		return
 	}
 	in.Require(len(t.keys.values) > 0)
-	t.addPiece(in, piece)
+	t.spilled.addPiece(in, piece)
 }
 
 // drain calls visit for all groups, as keyTable.visitGroups does. A group's state is complete, and valid only during the call.
+// A table with keys is empty afterwards.
 func (t *StateTable) drain(w *vector.Workspace, visit func(keys []*vector.Vector, groups []uint32)) {
-	if t.Partitions == nil {
+	if t.spilled.partitions == nil {
 		t.extendAccumulators(t.keys.getGroupCount())
 		t.keys.visitGroups(&w.StepArena, visit)
+		t.reset()
 		return
 	}
-	t.SpillLiveGroups(w)
-	for partition := range t.Partitions {
-		t.loadPartition(w, partition)
-		t.keys.visitGroups(&w.StepArena, visit)
-		t.reset()
+	t.spillLiveGroups(w, &t.spilled)
+	for partition := range t.spilled.partitions {
+		t.loadPartition(w, partition, func() { t.keys.visitGroups(&w.StepArena, visit) })
 	}
-	t.ReleasePartitions()
-}
-
-// ReleasePartitions drops the spilled groups.
-func (t *StateTable) ReleasePartitions() {
-	t.Memory.Charge(-t.SpilledBytes)
-	t.pieces, t.Partitions, t.SpilledBytes = nil, nil, 0
+	t.spilled.release(t.Runtime)
 }

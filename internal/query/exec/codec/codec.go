@@ -60,6 +60,9 @@ func EncodePiece(w *vector.Workspace, write func(out *Encoder)) []byte {
 	return result.GetBytes()
 }
 
+// StartPiece returns the start of a piece, with capacity for size more bytes.
+func StartPiece(size int) []byte { return append(make([]byte, 0, 1+size), partialVersion) }
+
 // GetSize returns the number of bytes written, including attached ones.
 func (e *Encoder) GetSize() int { return len(e.Data) + e.attachedSize }
 

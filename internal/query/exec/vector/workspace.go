@@ -17,9 +17,10 @@ const (
 	// maxSmallWorkspaceSize separates the two pools of workspaces. A budget is charged only for what is in use, so a small
 	// operation, of which thousands may wait for reads, must not hold the spare capacity that a large one left.
 	maxSmallWorkspaceSize = 1 << 20
-	// MaxWorkspaceSize is the capacity above which a workspace or a scratch is left to the garbage collector. It bounds the memory
-	// that a waiting call holds beyond what its Budget is charged. One that computes may hold twice as much.
-	MaxWorkspaceSize = 32 << 20
+	// MaxWorkspaceSize is the capacity above which a workspace is left to the garbage collector. It bounds the memory that a
+	// waiting call holds beyond what its Budget is charged. One that computes also holds a scratch, of up to maxScratchSize.
+	MaxWorkspaceSize = 8 << 20
+	maxScratchSize   = 32 << 20
 	// WorkspaceBytesPerRow estimates the workspace of a scan.
 	WorkspaceBytesPerRow = 100
 )
@@ -91,6 +92,7 @@ type scratch struct {
 // sizedPool keeps small and large items apart.
 type sizedPool[T any] struct {
 	small, large sync.Pool
+	maxCapacity  int
 	create       func() *T
 }
 
@@ -109,14 +111,14 @@ func (p *sizedPool[T]) get(expectedSize int) *T {
 }
 
 func (p *sizedPool[T]) put(item *T, expectedSize, capacity int) {
-	if capacity <= MaxWorkspaceSize {
+	if capacity <= p.maxCapacity {
 		p.selectPool(max(expectedSize, capacity)).Put(item)
 	}
 }
 
 var (
-	workspaces = sizedPool[Workspace]{create: func() *Workspace { return &Workspace{Fields: map[string]LoadedField{}} }}
-	scratches  = sizedPool[scratch]{create: func() *scratch {
+	workspaces = sizedPool[Workspace]{maxCapacity: MaxWorkspaceSize, create: func() *Workspace { return &Workspace{Fields: map[string]LoadedField{}} }}
+	scratches  = sizedPool[scratch]{maxCapacity: maxScratchSize, create: func() *scratch {
 		s := &scratch{Decoder: segment.Decoder{KeepNumberCodes: true}}
 		s.Decoder.SetBlockHook(func(byteCount int) { s.owner.Meter.Charge(byteCount) })
 		s.Decoder.ReserveMemory = func(byteCount int) (release func()) {

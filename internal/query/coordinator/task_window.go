@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// windowDivisor is the factor by which a shortage of memory reduces the number of running tasks.
+const windowDivisor = 3
+
+func isMemoryError(err error) bool {
+	return apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)
+}
+
+// taskWindow limits the running tasks of a schedule to as many as fit in memory. Each has its own buffers and its own copy of the
+// groups, whose size is unknown beforehand. So a task that runs out of memory runs again beside fewer others, and the query fails
+// only if a task fails alone. It does no I/O.
+type taskWindow struct {
+	schedule           *schedule
+	size, runningCount int
+	// reductionCount is the number of times that size was reduced.
+	reductionCount int
+	// failed holds the tasks that wait for another attempt. To the schedule, they are still running.
+	failed []*scheduledTask
+}
+
+type windowedTask struct {
+	*scheduledTask
+	// isAlone is set if no other task runs beside this one.
+	isRetry, isAlone bool
+	reductionCount   int
+}
+
+// startTask returns the next task, if one can start now. If none can while runningCount is 0, the schedule is complete.
+func (w *taskWindow) startTask(neededRange plan.TimeRange) (task windowedTask, exists bool) {
+	if w.runningCount >= w.size {
+		return task, false
+	}
+	task = windowedTask{isRetry: len(w.failed) > 0, isAlone: w.size == 1, reductionCount: w.reductionCount}
+	if task.isRetry {
+		task.scheduledTask, w.failed = w.failed[0], w.failed[1:]
+	} else if task.scheduledTask = w.schedule.startTask(neededRange); task.scheduledTask == nil {
+		return task, false
+	}
+	w.runningCount++
+	return task, true
+}
+
+func (w *taskWindow) finishTask(task windowedTask, deferredFiles []int) {
+	w.runningCount--
+	w.schedule.finishTask(task.scheduledTask, deferredFiles...)
+	// A window of one stays, since its tasks scan few row groups at once, and their success says nothing about others.
+	if w.size > 1 && task.reductionCount == w.reductionCount {
+		w.size = min(w.size+1, maxTasks)
+	}
+}
+
+// retryTask queues a task that ran out of memory. Tasks that started together reduce the window once.
+func (w *taskWindow) retryTask(task windowedTask) {
+	if task.reductionCount == w.reductionCount {
+		w.size, w.reductionCount = max(w.runningCount/windowDivisor, 1), w.reductionCount+1
+	}
+	w.runningCount--
+	w.failed = append(w.failed, task.scheduledTask)
+}

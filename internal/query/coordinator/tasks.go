@@ -1,0 +1,204 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// taskOutcome is the result of the one attempt of a task that counts, and the node that ran it.
+type taskOutcome struct {
+	node   routing.Node
+	result *worker.Result
+	err    error
+}
+
+func (o *taskOutcome) listOutputs() (outputs []heldOutput) {
+	for _, output := range o.result.Outputs {
+		outputs = append(outputs, heldOutput{output, o.node})
+	}
+	return outputs
+}
+
+type scanOutcome struct {
+	taskOutcome
+	task windowedTask
+	// workerIndex is where the task was sent first, which may differ from the schedule's choice.
+	workerIndex int
+}
+
+// runTasks runs all tasks of schedule, and merges their results.
+func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh bool) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loads := e.tenant.loads.openAccount(schedule.workerNames)
+	defer loads.close()
+	outcomes, window := make(chan *scanOutcome, 1), taskWindow{schedule: schedule, size: maxTasks}
+	totalBytes := max(schedule.bytesPerWorker*int64(len(schedule.workerNames)), 1)
+	for {
+		neededRange := e.executor.GetNeededRange()
+		partialTimer := e.scanProgress.publishIfDue(ctx)
+		for task, exists := window.startTask(neededRange); exists; {
+			outcome := &scanOutcome{task: task, workerIndex: task.workerIndex}
+			if task.isRetry && e.exchange.hasOutputs() {
+				outcome.workerIndex = e.exchange.findEmptiestWorker(schedule.workerNames)
+			}
+			outcome.workerIndex = loads.placeTask(outcome.workerIndex, task.byteCount, !e.isRepeated && !task.isRetry && !task.isProbe)
+			scan := worker.Task{
+				Files: task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: task.isProbe, NoReadCache: e.request.NoReadCache,
+				LowMemory: task.isAlone, BytesPerWorker: schedule.bytesPerWorker, Hold: e.exchange.getHoldPolicy(float64(sumSizes(task.files)) / float64(totalBytes)),
+			}
+			run := func() {
+				outcome.err = e.runScan(ctx, outcome.workerIndex, scan, &outcome.taskOutcome)
+				select {
+				case outcomes <- outcome:
+				case <-ctx.Done():
+				}
+			}
+			if task, exists = window.startTask(neededRange); window.runningCount == 1 && partialTimer == nil {
+				run() // No other outcome can arrive meanwhile, so the channel has room.
+			} else {
+				running.Go(run)
+			}
+		}
+		if window.runningCount == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-partialTimer:
+		case outcome := <-outcomes:
+			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
+			if err := e.finishScan(ctx, &window, outcome); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome *scanOutcome) error {
+	if isMemoryError(outcome.err) && !outcome.task.isAlone {
+		if outcome.result != nil { // The coordinator had no room for it.
+			e.exchange.releaseOutputs(ctx, outcome.listOutputs())
+		}
+		window.retryTask(outcome.task)
+		e.coordinator.metrics.memoryRetries.Inc()
+		return nil
+	} else if outcome.err != nil {
+		return outcome.err
+	}
+	result := outcome.result
+	if result.IsTenantBusy {
+		e.tenant.loads.markBusy()
+	}
+	e.scanProgress.finishFiles(outcome.task.files, result.DeferredFiles, result.Stats)
+	window.finishTask(outcome.task, result.DeferredFiles)
+	err := e.mergeResult(ctx, &outcome.taskOutcome)
+	if e.query.GetScanBudget().Release(result.ComputeSize()); err != nil {
+		return err
+	}
+	return e.exchange.limitGrowth(ctx)
+}
+
+// runScan runs a task that scans files. After a nil error, the result is charged to the query's scan budget.
+func (e *execution) runScan(ctx context.Context, workerIndex int, task worker.Task, outcome *taskOutcome) (err error) {
+	defer e.query.RecoverPanic(&err)
+	dependencies := &e.coordinator.dependencies
+	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Query: e.request.Query, Task: task}
+	if err := e.chargeReads(ctx, 0); err != nil {
+		return err
+	}
+	start := time.Now()
+	err = e.callWorker(ctx, workerIndex, outcome, func(ctx context.Context, node routing.Node) (*worker.Result, error) {
+		if node.Name == dependencies.Name {
+			return dependencies.Worker.RunLocalTask(ctx, e.plan, request)
+		}
+		return dependencies.Peers.SendTask(ctx, node, request)
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			// Otherwise a client that disconnects before each result would read without limit.
+			_ = e.chargeReads(ctx, estimateReadBytes(task.Files, time.Since(start)))
+		}
+		return err
+	}
+	if byteCount := outcome.result.Stats.Scan.BytesRead; byteCount > 0 {
+		if err := e.chargeReads(ctx, byteCount); err != nil {
+			return err
+		}
+	}
+	return e.query.GetScanBudget().Reserve(outcome.result.ComputeSize())
+}
+
+// callWorker runs a task with send, on its worker or, if that fails, on the next ones of the shard. It sets the node and the result of outcome.
+func (e *execution) callWorker(ctx context.Context, workerIndex int, outcome *taskOutcome, send func(context.Context, routing.Node) (*worker.Result, error)) (err error) {
+	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
+	// The last attempt is on this node, since workers of another release do not have its procedures.
+	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {
+		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
+	}
+	accepted, err := routing.Call(ctx, e.coordinator.dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (taskOutcome, error) {
+		if node.Name != candidates[0].Name {
+			e.coordinator.metrics.movedTasks.Inc()
+		}
+		result, err := send(ctx, node)
+		return taskOutcome{node: node, result: result}, err
+	})
+	if err != nil {
+		return err
+	}
+	*outcome = accepted
+	e.progress.addCPUTime(outcome.result.CPUTime)
+	if len(outcome.result.Outputs) > 0 {
+		e.exchange.leases.addHolder(outcome.node)
+	}
+	return nil
+}
+
+// chargeReads charges byteCount to the tenant's read rate, and waits while the tenant is over it.
+func (e *execution) chargeReads(ctx context.Context, byteCount int64) error {
+	debt := e.tenant.chargeReads(byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	if debt <= 0 {
+		return nil
+	}
+	return e.progress.measureWait(throttled, func() error {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(debt):
+			return nil
+		}
+	})
+}
+
+// estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the
+// object store could have read them.
+func estimateReadBytes(files []catalogclient.File, elapsed time.Duration) int64 {
+	return min(sumSizes(files), int64(elapsed.Seconds()*worker.StreamBytesPerSecond))
+}
+
+// mergeResult adds the partial results of outcome to the executor, and its outputs to the exchange.
+func (e *execution) mergeResult(ctx context.Context, outcome *taskOutcome) error {
+	e.stats.Add(outcome.result.Stats)
+	e.exchange.addOutputs(outcome.listOutputs())
+	return e.thread.Run(ctx, func() error {
+		if err := failpoint.Hit("query-worker/merge"); err != nil {
+			return err
+		}
+		for _, partial := range outcome.result.Partials {
+			if err := e.executor.Merge(partial); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
