@@ -20,11 +20,11 @@ import (
 // Objects are never deleted because they lack a record: they can belong to another cluster, or to the store before a restore.
 const prunedRecordPrefix = "pruned-backups/"
 
-// prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log
-// before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
+// prune deletes the complete backups beyond BackupCount, the spaceHolders that have a complete successor, every incomplete one that
+// cannot be in progress, and the change log before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
 // While backups are disabled, it deletes the scheduled ones, which would keep their packs indefinitely, and no other that can be restored.
 // It does nothing while garbage collection is suspended.
-func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, failedName string) error {
+func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, failedName string, spaceHolders map[string]bool) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return err
@@ -50,6 +50,9 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 			}
 		case !b.IsComplete && completeCount == 0 && b.Name != failedName && clusterview.IsRestoredBetween(b.StartRevision, log.StoreRevision):
 			// It may be the source of the restore, whose snapshot precedes its own completion.
+		case spaceHolders[b.Name] && completeCount > 0:
+			s.Logger.Warn("a scheduled backup is pruned early, because the object store is full and needs the space of its packs", "backup", b.Name)
+			isObsolete = true
 		case b.IsComplete && completeCount < max(s.BackupCount, 1):
 			completeCount, oldestRevision = completeCount+1, b.StartRevision
 		default:

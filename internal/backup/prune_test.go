@@ -58,12 +58,12 @@ func TestSourceOfARestoreIsPrunedOnlyAfterANewerBackup(t *testing.T) {
 	restored, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
 	restored.StoreRevision += clusterview.RestoreRevisionBump
-	require.NoError(t, l.prune(ctx, l.leadership, restored, "failed"))
+	require.NoError(t, l.prune(ctx, l.leadership, restored, "failed", nil))
 	require.Equal(t, "source", l.getOnlyBackupName())
 
 	newer, err := Create(ctx, l.Metastore.Recovery, l.Store, t.TempDir())
 	require.NoError(t, err)
-	require.NoError(t, l.prune(ctx, l.leadership, restored, ""))
+	require.NoError(t, l.prune(ctx, l.leadership, restored, "", nil))
 	require.Equal(t, newer, l.getOnlyBackupName())
 }
 
@@ -76,7 +76,7 @@ func TestPruningLeavesALogObjectAfterTheOnlyBackup(t *testing.T) {
 	require.NoError(t, err)
 	result, pruneErrors := newFlushResult(), make(chan error, 1)
 	l.swapNextFlush(result)
-	go func() { pruneErrors <- l.prune(ctx, l.leadership, status, "") }()
+	go func() { pruneErrors <- l.prune(ctx, l.leadership, status, "", nil) }()
 	select {
 	case <-l.flushRequests:
 		require.NoError(t, l.flush(ctx))
@@ -95,7 +95,7 @@ func TestPruningKeepsTheLastLogObjectIfTheSyncFails(t *testing.T) {
 	expected := l.createManualBackup()
 	status, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 	require.NoError(t, err)
-	require.NoError(t, l.prune(ctx, l.leadership, status, ""))
+	require.NoError(t, l.prune(ctx, l.leadership, status, "", nil))
 	require.Equal(t, expected, l.getOnlyBackupName())
 	require.Len(t, l.listObjects(), 1)
 }
@@ -111,6 +111,6 @@ func TestPruningDeletesTheEarlierLogAfterASync(t *testing.T) {
 	result := newFlushResult()
 	l.swapNextFlush(result)
 	close(result.done)
-	require.NoError(t, l.prune(ctx, l.leadership, status, ""))
+	require.NoError(t, l.prune(ctx, l.leadership, status, "", nil))
 	require.NotEqual(t, oldest.Name, l.listObjects()[0].Name)
 }

@@ -29,7 +29,7 @@ const (
 func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leadership) {
 	ticks := time.Tick(max(cmp.Or(s.BackupInterval/checksPerInterval, disabledPruneInterval), time.Millisecond))
 	defer s.isBackupFailing.Store(false)
-	firstCheck := time.After(firstCheckDelay)
+	firstCheck, spaceChecks := time.After(firstCheckDelay), time.Tick(spaceCheckInterval)
 	for {
 		select {
 		case <-ctx.Done():
@@ -37,6 +37,10 @@ func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leaders
 		case <-firstCheck:
 		case <-ticks:
 		case <-s.backupRequests:
+		case <-spaceChecks:
+			if !s.isStoreFull() {
+				continue
+			}
 		}
 		if err := s.maintainBackups(ctx, leadership); err != nil && ctx.Err() == nil {
 			s.Logger.Error("metastore backup failed", "error", err)
@@ -45,7 +49,7 @@ func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leaders
 	}
 }
 
-// maintainBackups takes a backup if one is due or the newest has lost copies, and deletes those that are no longer needed.
+// maintainBackups takes a backup if one is due, or the newest has lost copies or keeps a store full, and deletes those that are no longer needed.
 func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Leadership) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -57,9 +61,13 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 	if err != nil {
 		return err
 	}
+	spaceHolders, err := s.findSpaceHolders(ctx, backups)
+	if err != nil {
+		return err
+	}
 	isDue := s.BackupInterval > 0
 	if b, isFound := findBaseBackup(backups, log.LogState); isDue && isFound {
-		isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || s.hasLostCopies(ctx, b, log.LogState)
+		isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || spaceHolders[b.Name] || s.hasLostCopies(ctx, b, log.LogState)
 	}
 	var failedName string
 	if isDue {
@@ -74,7 +82,7 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 		}
 	}
 	s.isBackupFailing.Store(err != nil)
-	return errors.Join(err, s.prune(ctx, leadership, log, failedName))
+	return errors.Join(err, s.prune(ctx, leadership, log, failedName, spaceHolders))
 }
 
 // hasLostCopies reports whether a restore from b and the log after it needs an object that has too few reachable copies,

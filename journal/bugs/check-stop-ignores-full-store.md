@@ -10,4 +10,6 @@
   It now does for a minute after a refusal, while that pack would not fit (`TestStoreIsFullWhileARefusedPackDoesNotFit`).
 - **Before the first refusal:** a disk of 128 MiB or more now reports full once a pack of 64 MiB would not fit (`TestSmallStoreIsFullBeforeItRefusesTheLargestWriterPack`).
   So the warning comes earlier under 3.2 GiB: at 16% of free space on 1 GiB, and at 50% on 200 MiB. Uploads are admitted as before.
-- **Open:** by that rule a smaller disk would be full when nearly empty, so it keeps the old one (`check-stop-counts-almost-full-store.py`).
+- **One rule:** smaller disks kept the old rule, since the new one makes them full when nearly empty. That left the bug in place for them. The warning is true
+  of such a disk, so the exception and the memory of refusals were deleted (`TestStoreIsFullBeforeItRefusesTheLargestWriterPack`, `TestCheckStopDoesNotCountAnAlmostFullStore`).
+  Those two replace the tests of the earlier rules.

@@ -11,10 +11,12 @@
 - **Second cause:** the store refused a pack without reading it, so a client with a few megabytes to send saw a connection reset, not the 507. It now reads the body first.
 - **Rejected:** refusing writers while the uncompacted bytes exceed the free space. That prevents the state, but stalls ingest for up to 48 minutes on a half-empty disk.
 - **Cost:** writers are refused up to 1 GiB earlier, a refused pack crosses the network, and a drained store has more and smaller files in the hour tier.
-- **Open:** nothing is deleted earlier than before, so a pack that a backup names frees its space only when that backup is pruned. A store that has been full during
-  a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
-  The expected failure `backups-keep-store-full.py` shows it. Taking backups more often while a store is full would keep their number, but a tenant that fills
-  the store would then erase the hours of history that a restore after an operator's mistake needs. It was not built.
+- **Backups:** a pack that a backup names freed its space only when that backup was pruned, so a store that was full during a backup gained about one and a half
+  reserves in 3 hours. The bytes exist once, so either the backup goes or new events wait. Taking backups more often while a store is full would erase all history,
+  which a restore after an operator's mistake needs. Instead the controller weighs each scheduled backup by the replaced bytes that it keeps, and prunes those above half of the
+  largest, after it has a newer one. Backups from before the backlog keep about a minute of packs, so they stay unless the store remains full. Nothing is pruned while more
+  garbage than that is only waiting for its grace period: without that rule, the older backups would go in the two minutes before the space arrives.
+  The newest backup and the change log still restore every event (`TestBackupsDoNotKeepTheStoreFull`).
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
 - **Gap,** found by an independent model tester of storage: a job of one pack copied files of under 700 rows uncompressed, so the output of a pack of many small
   tenants never fit the reserve. Such a job now encodes every file (`TestReclaimEncodesALoneSmallSegment`).

@@ -168,19 +168,12 @@ func (s *Store) probeLink(ctx context.Context, e *endpoint) error {
 
 // isImpairedWithout reports whether, without the endpoints silent, an object may have no readable copy, or an upload must fail.
 func (s *Store) isImpairedWithout(silent []*endpoint, isReadOnly bool) bool {
-	var silentLocations, otherLocations []string
-	for _, e := range s.endpoints {
-		if slices.Contains(silent, e) {
-			silentLocations = append(silentLocations, e.Location)
-		} else {
-			otherLocations = append(otherLocations, e.Location)
-		}
+	var locations []string
+	for _, e := range silent {
+		locations = append(locations, e.Location)
 	}
 	// If the stores span zones, so do the copies of each object.
-	if len(silent) >= s.copyCount && !s.CanAddZone(silentLocations) {
-		return true
-	}
-	return !isReadOnly && len(silent) > 0 && (len(otherLocations) < s.copyCount || s.CanAddZone(otherLocations))
+	return len(locations) >= s.copyCount && !s.CanAddZone(locations) || !isReadOnly && !s.CanUploadWithout(locations)
 }
 
 func isAnyReachedByOthers(ctx context.Context, endpoints []*endpoint, monitor LinkMonitor) bool {

@@ -105,3 +105,9 @@ func (s *Store) isSecondZone(target *endpoint, locations []string) bool {
 	zone, targetZone := s.findSoleZone(locations), target.Backend.GetZone()
 	return zone != "" && targetZone != "" && zone != targetZone
 }
+
+// CanUploadWithout reports whether an upload can succeed on the endpoints other than locations.
+func (s *Store) CanUploadWithout(locations []string) bool {
+	others := slices.DeleteFunc(s.Locations(), func(location string) bool { return slices.Contains(locations, location) })
+	return len(others) >= s.copyCount && !s.CanAddZone(others)
+}

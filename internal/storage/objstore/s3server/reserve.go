@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/backend"
@@ -30,10 +29,6 @@ const (
 	reclaimReserveFactor = 4
 	// maxWriterPackSize is about the size of the largest pack of a writer.
 	maxWriterPackSize = 64 << 20
-	// minFullPackDiskSize is the size from which a disk has space for such a pack and its reserves. A smaller one would always be full.
-	minFullPackDiskSize = 2 * maxWriterPackSize
-	// refusalLifetime is how long a refused pack that still does not fit makes a smaller store report that it is full.
-	refusalLifetime = time.Minute
 )
 
 // reservingStorage keeps the last free bytes for objects under [objstore.BackupPrefix]. The deletion of a pack waits for an
@@ -44,17 +39,10 @@ type reservingStorage struct {
 	readDiskSpace func() (availableBytes, totalBytes int64, err error)
 	// pendingBytes is the size of the uploads in progress, which the disk's free space may not reflect yet.
 	pendingBytes atomic.Int64
-	// lastRefusal is nil until a pack is refused outside the reserve for compaction.
-	lastRefusal atomic.Pointer[packRefusal]
 
 	mutex sync.Mutex // guards largestPackSize
 	// largestPackSize is the maximum of the packs that were admitted outside the reserve for compaction.
 	largestPackSize int64
-}
-
-type packRefusal struct {
-	size int64
-	time time.Time
 }
 
 func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
@@ -71,9 +59,6 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 			reservedBytes *= payloadReserveFactor
 		} else if !isRepair && !isReclaim {
 			reservedBytes = s.addReclaimReserve(reservedBytes, size, availableBytes-requiredBytes)
-			if requiredBytes > availableBytes-reservedBytes {
-				s.lastRefusal.Store(&packRefusal{size: size, time: time.Now()})
-			}
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
@@ -95,15 +80,7 @@ func computeBackupReserve(totalBytes int64) int64 {
 // isFull reports whether the space outside the reserves may be too small for a writer's pack.
 func (s *reservingStorage) isFull() bool {
 	availableBytes, totalBytes, err := s.readDiskSpace()
-	backupReservedBytes := computeBackupReserve(totalBytes)
-	var expectedSize int64
-	if totalBytes >= minFullPackDiskSize {
-		expectedSize = maxWriterPackSize
-	} else if refusal := s.lastRefusal.Load(); refusal != nil && time.Since(refusal.time) < refusalLifetime {
-		expectedSize = min(refusal.size, maxWriterPackSize)
-	}
-	packSize := max(min(backupReservedBytes, maxWriterPackSize), expectedSize)
-	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, expectedSize, 0)+packSize
+	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(computeBackupReserve(totalBytes), maxWriterPackSize, 0)+maxWriterPackSize
 }
 
 // addReclaimReserve returns the whole reserve for a pack of size bytes, after whose upload remainingBytes are free. A pack is

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/versity/versitygw/s3response"
@@ -74,31 +72,8 @@ func TestReserveHoldsTheOutputOfTheLargestAdmittedPack(t *testing.T) {
 	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1, 510))
 }
 
-func TestStoreIsFullOnceAWriterPackMayNotFit(t *testing.T) {
-	for availableBytes, expected := range map[int64]bool{0: true, 5999: true, 6000: false} {
-		storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, 1000 * reserveDivisor, nil }}
-		require.Equal(t, expected, storage.isFull(), availableBytes)
-	}
-}
-
-func TestStoreIsFullWhileARefusedPackDoesNotFit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		availableBytes := int64(7000)
-		storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, 1000 * reserveDivisor, nil }}
-		require.False(t, storage.isFull())
-		_, err := storage.PutObject(t.Context(), s3response.PutObjectInput{Key: new("packs/1"), ContentLength: new(int64(2001))})
-		require.ErrorContains(t, err, "reserved")
-		require.True(t, storage.isFull())
-		availableBytes++
-		require.False(t, storage.isFull(), "the refused pack fits")
-		availableBytes--
-		time.Sleep(refusalLifetime)
-		require.False(t, storage.isFull(), "the refusal has expired")
-	})
-}
-
-func TestSmallStoreIsFullBeforeItRefusesTheLargestWriterPack(t *testing.T) {
-	for _, totalBytes := range []int64{minFullPackDiskSize, 200 << 20, 1 << 30, 100 << 30} {
+func TestStoreIsFullBeforeItRefusesTheLargestWriterPack(t *testing.T) {
+	for _, totalBytes := range []int64{40 << 20, 100 << 20, 128 << 20, 200 << 20, 1 << 30, 100 << 30} {
 		for availableBytes := int64(0); availableBytes <= totalBytes; availableBytes += totalBytes / 100 {
 			storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, totalBytes, nil }}
 			isFull := storage.isFull()

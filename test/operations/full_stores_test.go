@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // sendMessages sends one request of eventCount events, whose messages come from generateMessage.
@@ -28,12 +26,11 @@ func (a *account) sendMessages(eventCount int, generateMessage func() string) {
 }
 
 // Uncompacted packs fill the object store, and a backup names them. Compacting them frees nothing until that backup is pruned.
-// The control keeps a backup for seconds, not minutes.
-func TestKnownBugBackupsKeepStoreFull(t *testing.T) {
+func TestBackupsDoNotKeepTheStoreFull(t *testing.T) {
 	const requestCount, requestEventCount = 100, 1000
 	d := newSmallDeployment(t, nil, map[string]string{
 		"MAX_DATA_BYTES": fmt.Sprint(128 << 20), "COMPACTION_INTERVAL": "1s", "MINUTE_TIER_INTERVAL": "4s", "HOUR_TIER_INTERVAL": "24h",
-		"GARBAGE_GRACE_PERIOD": "1s", "SWEEP_INTERVAL": "1s", "BACKUP_INTERVAL": "4s", "BACKUP_COUNT": selectByTrigger("50", "1"),
+		"GARBAGE_GRACE_PERIOD": "1s", "SWEEP_INTERVAL": "1s", "BACKUP_INTERVAL": "4s", "BACKUP_COUNT": "50",
 	})
 	d.mountSmallDisk("object-store-0", 40)
 	d.startAllNodes()
@@ -53,32 +50,20 @@ func TestKnownBugBackupsKeepStoreFull(t *testing.T) {
 	time.Sleep(10 * time.Second) // The writer fills the store.
 	d.startNode("compactor-0")
 	isComplete := pollUntil(time.Minute, func() bool { return a.countRows("true") == requestCount*requestEventCount })
-	knownbugs.ReportResult(t, !isComplete, "%d of %d acknowledged events are visible within 60 s", a.countRows("true"), requestCount*requestEventCount)
+	require.True(t, isComplete, "%d of %d acknowledged events are visible within 60 s", a.countRows("true"), requestCount*requestEventCount)
 }
 
-// A store under 128 MiB has no space for the next pack, but has refused none yet, so check-stop permits the stop of another store.
-// The store is full by its own test only below 12% of free space. The control leaves 11% free instead of 13%.
-func TestKnownBugCheckStopCountsAlmostFullStore(t *testing.T) {
-	const diskMiB, eventCount = 100, 10_000
+// A small store has no space for the next pack, but has refused none yet.
+func TestCheckStopDoesNotCountAnAlmostFullStore(t *testing.T) {
+	const diskMiB = 100
 	d := newSmallDeployment(t, map[string]int{"object-store": 3}, map[string]string{"MAX_DATA_BYTES": fmt.Sprint(256 << 20)})
 	directory := d.mountSmallDisk("object-store-0", diskMiB)
 	d.startAllNodes()
-	a := d.createAccount("acme")
 	var disk unix.Statfs_t
 	require.NoError(t, unix.Statfs(directory, &disk))
-	fillerBytes := int(disk.Bavail)*int(disk.Bsize) - diskMiB<<20*selectByTrigger(13, 11)/100
+	fillerBytes := int(disk.Bavail)*int(disk.Bsize) - diskMiB<<20*13/100
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, fillerBytes), 0o600))
-	time.Sleep(12 * time.Second) // The controller asks the stores for their space.
-	if stdout, stderr, err := runWithTimeout(t, d.newCommand("node", "check-stop", "object-store-1")); err != nil {
-		knownbugs.ReportResult(t, false, "check-stop refused the stop: %q", stdout+stderr)
-		return
-	}
-	d.killNodes("object-store-1")
-	random, message := rand.NewChaCha8([32]byte{}), make([]byte, 750)
-	a.sendMessages(eventCount, func() string {
-		_, _ = random.Read(message)
-		return base64.StdEncoding.EncodeToString(message)
-	})
-	isVisible := pollUntil(35*time.Second, func() bool { return a.countRows("true") == eventCount })
-	knownbugs.ReportResult(t, !isVisible, "check-stop permitted the stop, and %d of %d events are visible", a.countRows("true"), eventCount)
+	stdout, stderr, err := runWithTimeout(t, d.newCommand("node", "check-stop", "object-store-1"))
+	require.Error(t, err)
+	require.Contains(t, stdout+stderr, `["object-store-0"] are full`)
 }
