@@ -54,7 +54,7 @@ Retention, repair and restore are not in the model. The first two, and the suspe
 
 ## Repair
 
-The listing that finds orphans also finds lost copies, so there is no second scan. A surplus copy, as on an endpoint that returns after its objects were copied elsewhere,
+The listing that finds orphans also finds lost copies, so there is no second scan. Compactors [run the listings and copies](storage-jobs.md). A surplus copy, as on an endpoint that returns after its objects were copied elsewhere,
 is kept until the object dies: deleting it could race with a paused controller's repair, and that deletion would not be safe without a fence.
 
 ## Expiry time

@@ -81,7 +81,6 @@ The reserve returned with [jobs that replace whole packs](bugs/full-store-never-
 - There is no multipart upload, so an object is at most 5 GiB and a failed PUT starts again. A large PUT to an endpoint that has only just
   frozen is hedged after its size at 50 MiB/s: 12 s for 600 MiB.
 - A PUT that lost a race may still land. That copy is in no entry, so deletion goes to every endpoint.
-- `Copy` trusts the bytes of its source; the caller must know which copy is intact.
 
 ## Stores that ignore the checksum
 
@@ -114,7 +113,8 @@ A hedge fired during the backoff after a 503, and the attempts were used up in 2
 The state is per request: at the `s3` profile's 0.1% of 503 replies, a busy client would always consider the endpoint throttled, and never hedge.
 
 Object names were left alone. They have 64 random bits right after `packs/`, so any split of the key range spreads the load evenly. No choice of names
-helps before a store has split the range, and the backoff has to cover that time. This was not measured on Amazon S3.
+helps before a store has split the range, and the backoff has to cover that time. This was not measured on Amazon S3. Backoff alone lets one tenant
+take the whole rate: see [request rates](request-rate.md).
 
 ## Replies that S3 would not send
 
@@ -136,3 +136,6 @@ and a 404 to `GetObject` without `NoSuchKey` is not a lost object.
 | 503 replies | 0.1% | 5%, and bursts |
 | Truncated GETs | 0.05% | 3% |
 | Applied writes that report failure | 0.05% | 5% |
+| Reads and writes a second, for each top-level prefix | 5,500 and 3,500 | no limit |
+
+`throttled` is `s3` with a tenth of those rates, which one machine can exceed.

@@ -77,24 +77,27 @@ func TestOutageOfTheObjectStoreImpairsNoNode(t *testing.T) {
 	}
 }
 
-// A tenant scans its files in a loop, far above the store's 550 reads a second. The store refuses every tenant's reads alike, so
+// Four tenants scan their files in a loop, far above the store's 550 reads a second. The store refuses every tenant's reads alike, so
 // the others' queries are only as fast as the share of refusals is low.
 func TestScanDoesNotKeepTheStoreThrottling(t *testing.T) {
-	h := startHarness(t, options{tenantCount: 2, objectFaults: "throttled", queryTimeout: "60s", environment: []string{"ZORVANE_FLUSH_INTERVAL=50ms", "ZORVANE_COMPACTION_INTERVAL=1h"}})
+	h := startHarness(t, options{tenantCount: 5, objectFaults: "throttled", queryTimeout: "60s", environment: []string{"ZORVANE_FLUSH_INTERVAL=50ms", "ZORVANE_COMPACTION_INTERVAL=1h"}})
 	clients := h.connectTenants()
 	for round := range 100 {
-		h.sendRound(clients[:1], round, 1)
+		h.sendRound(clients[1:], round, 1)
 		time.Sleep(80 * time.Millisecond)
 	}
-	h.sendRound(clients[1:], 0, 1)
+	h.sendRound(clients[:1], 0, 1)
 	h.waitUntilCommitted()
 	query := api.QueryRequest{SQL: "SELECT sum(round) FROM logs", ReadOptions: uncached}
-	scanRepeatedly := func(ctx context.Context) {
-		for ctx.Err() == nil {
-			_, _ = clients[0].Query(ctx, query)
-		}
+	var scans []func(context.Context)
+	for _, scanner := range slices.Repeat(clients[1:], 2) {
+		scans = append(scans, func(ctx context.Context) {
+			for ctx.Err() == nil {
+				_, _ = scanner.Query(ctx, query)
+			}
+		})
 	}
-	h.startClients(slices.Repeat([]func(context.Context){scanRepeatedly}, 4)...)
+	h.startClients(scans...)
 	countReads := func(result string) (count float64) {
 		for _, name := range h.listNames("query-worker") {
 			count += h.readMetric(fmt.Sprintf(`zorvane_object_store_requests_total{operation="get",result=%q}`, result), name)
@@ -106,11 +109,11 @@ func TestScanDoesNotKeepTheStoreThrottling(t *testing.T) {
 	var latencies []time.Duration
 	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		start := time.Now()
-		_, err := clients[1].Query(t.Context(), query)
+		_, err := clients[0].Query(t.Context(), query)
 		require.NoError(t, err)
 		latencies = append(latencies, time.Since(start))
 	}
 	servedCount, throttledCount = servedCount+countReads("ok"), throttledCount+countReads("throttled")
 	t.Logf("%v reads served and %v throttled; the slowest of the other tenant's %d queries took %v", servedCount, throttledCount, len(latencies), slices.Max(latencies))
-	require.Less(t, throttledCount, servedCount/5)
+	require.Less(t, throttledCount, servedCount/3)
 }
