@@ -1083,6 +1083,7 @@ components:
       properties:
         id: {type: string}
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
+        accepted_uid: {type: string, description: 'The UID under the other secret, during a rotation of the cluster secret.'}
         scopes: {type: array, items: {type: string}, description: The scopes of the key.}
     TenantStatus:
       type: object

@@ -16,11 +16,11 @@ import (
 
 // clusterSecretFlag is the credential of a command that is not a node.
 type clusterSecretFlag struct {
-	Secret string `required:"" help:"Cluster secret. Prefer the environment variable."`
+	rpc.SecretFlags
 }
 
 func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Store, error) {
-	credentials, err := rpc.NewCredentials(f.Secret)
+	credentials, err := f.NewCredentials()
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ type metastoreAccessFlags struct {
 }
 
 func (f metastoreAccessFlags) useClient(use func(*metastore.Client) error) error {
-	credentials, err := rpc.NewCredentials(f.Secret)
+	credentials, err := f.NewCredentials()
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,6 @@ package main
 
 import (
 	"fmt"
-
-	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 type credentialsCommand struct {
@@ -14,7 +12,7 @@ type credentialsCommand struct {
 }
 
 func (c *credentialsCommand) Run() error {
-	credentials, err := rpc.NewCredentials(c.Secret)
+	credentials, err := c.NewCredentials()
 	if err != nil {
 		return err
 	}

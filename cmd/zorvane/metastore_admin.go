@@ -145,7 +145,7 @@ var errNoController = errors.New("no controller runs: until one does, a restore 
 
 // syncChangeLog is [backup.Client.Sync], but returns errNoController once the leases of the controller and of all catalogs have ended.
 func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, client *metastore.Client, views *metastore.Watcher) error {
-	credentials, err := rpc.NewCredentials(f.Secret)
+	credentials, err := f.NewCredentials()
 	if err != nil {
 		return err
 	}

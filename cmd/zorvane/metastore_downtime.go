@@ -28,7 +28,7 @@ func (c *metastoreCreditDowntimeCommand) Validate() error {
 }
 
 func (c *metastoreCreditDowntimeCommand) Run(ctx context.Context) error {
-	credentials, err := rpc.NewCredentials(c.Secret)
+	credentials, err := c.NewCredentials()
 	if err != nil {
 		return err
 	}

@@ -120,7 +120,7 @@ func (c *metastoreFinishRestoreCommand) openLogStore(location clusterview.LogLoc
 }
 
 func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
-	credentials, err := rpc.NewCredentials(c.Secret)
+	credentials, err := c.NewCredentials()
 	if err != nil {
 		return err
 	}

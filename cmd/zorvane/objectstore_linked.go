@@ -28,6 +28,7 @@ func (c *objectStoreCommand) Run(ctx context.Context) error {
 			Region:    c.Region,
 			Zone:      n.Zone,
 			Keys:      objstore.DeriveAccessKeys(n.Credentials),
+			OtherKeys: objstore.DeriveRotationKeys(n.Credentials),
 			Faults:    s3server.Profiles[c.Faults],
 			Seed:      cmp.Or(c.FaultSeed, rand.Uint64()),
 		}

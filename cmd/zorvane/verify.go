@@ -53,7 +53,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 }
 
 func (c *verifyCommand) checkPayloads(ctx context.Context, client *metastore.Client, store *objstore.Store) ([]verify.Problem, error) {
-	credentials, err := rpc.NewCredentials(c.Secret)
+	credentials, err := c.NewCredentials()
 	if err != nil {
 		return nil, err
 	}

@@ -21,3 +21,13 @@ func isLoopbackAddress(address string) bool {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	return err == nil && resolved.IP.IsLoopback()
 }
+
+// CheckPlaintextAddress returns an error if other machines can reach listenAddress, the value of flag, on which keys would arrive
+// without TLS. An empty address is no listener.
+func CheckPlaintextAddress(flag, listenAddress string) error {
+	if listenAddress == "" || isLoopbackAddress(listenAddress) {
+		return nil
+	}
+	return fmt.Errorf("%s %s is not a loopback address, so keys and events would cross the network unencrypted: set --api-allow-plaintext "+
+		"if the network is trusted, or run `zorvane gateway` with --api-tls-cert-file and --api-tls-key-file", flag, listenAddress)
+}

@@ -106,6 +106,8 @@ type Identity struct {
 	ID string `json:"id"`
 	// UID is equal for all keys of one tenant incarnation, and differs between clusters with different secrets.
 	UID string `json:"uid"`
+	// AcceptedUID is the UID under the other secret, during a rotation of the cluster secret.
+	AcceptedUID string `json:"accepted_uid,omitempty"`
 }
 
 // KeyIdentity is the reply to GET /v1/identity.

@@ -53,3 +53,16 @@ func TestShortAdminTokenNeedsALoopbackAddress(t *testing.T) {
 		require.False(t, isRefused(address, 16), address)
 	}
 }
+
+func TestPlaintextBeyondLoopbackNeedsConsent(t *testing.T) {
+	isRefused := func(config Config) bool {
+		config.AdminToken = strings.Repeat("x", 16)
+		return strings.Contains(fmt.Sprint(config.Validate()), "--api-allow-plaintext")
+	}
+	require.False(t, isRefused(Config{APIListen: "127.0.0.1:8420", PostgresListen: "[::1]:5432"}))
+	for _, config := range []Config{{APIListen: ":8420"}, {APIListen: "127.0.0.1:8420", PostgresListen: "0.0.0.0:5432"}} {
+		withConsent, withTLS := config, config
+		withConsent.AllowsPlaintext, withTLS.TLSCertFile = true, "api.crt"
+		require.Equal(t, []bool{true, false, false}, []bool{isRefused(config), isRefused(withConsent), isRefused(withTLS)}, config)
+	}
+}

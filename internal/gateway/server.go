@@ -52,6 +52,9 @@ type Config struct {
 	TLSCertFile string `name:"api-tls-cert-file" and:"api-tls" help:"PEM certificate chain. With it, the public API uses TLS."`
 	TLSKeyFile  string `name:"api-tls-key-file" and:"api-tls" help:"PEM private key of the certificate."`
 
+	AllowsPlaintext    bool   `name:"api-allow-plaintext" help:"Allow --api-listen and --postgres-listen beyond loopback without a certificate, where keys cross the network unencrypted."`
+	AcceptedAdminToken string `name:"accepted-admin-token" help:"Second admin token, which clients may use during a rotation."`
+
 	PostgresListen string `name:"postgres-listen" help:"Address at which to serve SQL over the PostgreSQL protocol (default: none)."`
 
 	MaxConnections uint `name:"api-max-connections" help:"Client connections beyond which a new one replaces the longest idle one, or is closed (default: 3/4 of the limit on open files, at most 65,536)."`
@@ -66,11 +69,16 @@ type Config struct {
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
+	plaintextErr := cmp.Or(api.CheckPlaintextAddress("--api-listen", c.APIListen), api.CheckPlaintextAddress("--postgres-listen", c.PostgresListen))
 	switch tokenErr := api.CheckAdminToken(c.AdminToken, c.APIListen); {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
 	case tokenErr != nil:
 		return tokenErr
+	case c.AcceptedAdminToken != "" && api.CheckAdminToken(c.AcceptedAdminToken, c.APIListen) != nil:
+		return errors.New("--accepted-admin-token is too short for an API beyond loopback")
+	case plaintextErr != nil && c.TLSCertFile == "" && !c.AllowsPlaintext:
+		return plaintextErr
 	case c.IdleTimeout <= 0:
 		return fmt.Errorf("--api-idle-timeout is %v: expected a positive duration", c.IdleTimeout)
 	case min(c.DrainDelay, c.DrainTimeout) < 0:
@@ -131,7 +139,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		node:          n,
 		config:        config,
 		mux:           httpapi.NewMux(n.Logger, n.Metrics),
-		authenticator: auth.NewAuthenticator(dependencies.Views, config.AdminToken),
+		authenticator: auth.NewAuthenticator(dependencies.Views, config.AdminToken, config.AcceptedAdminToken),
 		meters:        metering.NewMeters(n.Metrics),
 		pauseCount:    promauto.With(n.Metrics).NewCounter(httpapi.DescribeMetric("pauses_total", "Long pauses of the process.")),
 	}

@@ -71,7 +71,7 @@ func (u *Uploader) openCheckpoint(sourceName string) (*checkpoint, error) {
 	if sourceName == "" {
 		return &checkpoint{}, nil
 	}
-	group, suffix := u.getGroupName(u.identity.ID, "", sourceName), computeDigest(u.identity.UID, nil)+checkpointExtension
+	group, suffix := u.getGroupName(u.identity.ID, "", sourceName), u.resolveTenantName()+checkpointExtension
 	directory := filepath.Join(u.config.CheckpointDirectory, group)
 	c := &checkpoint{path: filepath.Join(directory, suffix), sourceName: sourceName}
 	err := os.MkdirAll(directory, 0o700)

@@ -36,9 +36,9 @@ type fakeGateway struct {
 	// bodies and paths have the stored requests, and firstAttempts the header of each attempt.
 	bodies, paths, firstAttempts []string
 	// getStatus returns the status of the reply to a request. It is stored if that is 200, or 503, which stands for a lost reply.
-	getStatus func() int
-	warnings  []string
-	tenantUID string
+	getStatus              func() int
+	warnings               []string
+	tenantUID, acceptedUID string
 }
 
 func startFakeGateway(t *testing.T) *fakeGateway {
@@ -56,7 +56,7 @@ func startFakeGateway(t *testing.T) *fakeGateway {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if r.URL.Path == "/v1/identity" {
-			_ = json.NewEncoder(w).Encode(api.Identity{ID: "acme", UID: g.tenantUID})
+			_ = json.NewEncoder(w).Encode(api.Identity{ID: "acme", UID: g.tenantUID, AcceptedUID: g.acceptedUID})
 			return
 		}
 		status, id := g.getStatus(), r.URL.String()+r.Header.Get(api.IdempotencyKeyHeader)+string(body)

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -132,6 +133,24 @@ func TestAnotherTenantUIDNeedsAFlag(t *testing.T) {
 	g.tenantUID, g.config.IsNew = "new secret", false
 	g.uploadVersions("input", "a\nb\nc\n")
 	require.Equal(t, []string{"a", "b", "a", "b", "c"}, g.getMessages())
+}
+
+func TestSourceContinuesThroughARotationOfTheSecret(t *testing.T) {
+	t.Parallel()
+	// A run may meet the gateways of any step, and need not meet all.
+	for _, steps := range [][][2]string{
+		{{"old", ""}, {"old", "new"}, {"new", "old"}, {"old", "new"}, {"new", ""}},
+		{{"old", ""}, {"new", "old"}, {"new", ""}},
+		{{"new", "old"}, {"old", "new"}, {"new", ""}},
+	} {
+		g, contents := startFakeGateway(t), ""
+		for index, uids := range steps {
+			g.tenantUID, g.acceptedUID = uids[0], uids[1]
+			contents += fmt.Sprintln(index)
+			g.uploadVersions("input", contents)
+		}
+		require.Equal(t, strings.Fields(contents), g.getMessages())
+	}
 }
 
 func TestPipeWithoutANameIsAlwaysNew(t *testing.T) {

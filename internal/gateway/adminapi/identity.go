@@ -17,7 +17,10 @@ func (a *API) ServeIdentity(w http.ResponseWriter, _ *http.Request, caller auth.
 	if !isFound {
 		return queryclient.ErrInvalidKey // It was revoked after the authentication.
 	}
-	uid := a.node.Credentials.DeriveKey(fmt.Sprintf("tenant uid %s %d%s", caller.ID, caller.Incarnation, caller.Nonce))
-	identity := api.Identity{ID: caller.ID, UID: fmt.Sprintf("%.16x", uid)}
+	uids := a.node.Credentials.DeriveKeys(fmt.Sprintf("tenant uid %s %d%s", caller.ID, caller.Incarnation, caller.Nonce))
+	identity := api.Identity{ID: caller.ID, UID: fmt.Sprintf("%.16x", uids[0])}
+	if len(uids) > 1 {
+		identity.AcceptedUID = fmt.Sprintf("%.16x", uids[1])
+	}
 	return httpapi.WriteJSON(w, http.StatusOK, api.KeyIdentity{Identity: identity, Scopes: key.Scopes})
 }

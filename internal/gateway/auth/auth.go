@@ -54,15 +54,18 @@ type Authenticator struct {
 	// confirmations of revocations go by that name. It may be replaced before the first request.
 	CheckNodeName func() error
 
-	views          *metastore.Watcher
-	adminTokenHash [sha256.Size]byte
-	viewRefresh    SharedCall
-	keys           keyCache
+	views            *metastore.Watcher
+	adminTokenHashes [][sha256.Size]byte
+	viewRefresh      SharedCall
+	keys             keyCache
 }
 
-// NewAuthenticator returns an Authenticator for the keys in views.
-func NewAuthenticator(views *metastore.Watcher, adminToken string) *Authenticator {
-	a := &Authenticator{CheckNodeName: func() error { return nil }, views: views, adminTokenHash: sha256.Sum256([]byte(adminToken))}
+// NewAuthenticator returns an Authenticator for the keys in views, and for each of adminTokens that is not empty.
+func NewAuthenticator(views *metastore.Watcher, adminTokens ...string) *Authenticator {
+	a := &Authenticator{CheckNodeName: func() error { return nil }, views: views}
+	for _, token := range adminTokens {
+		a.adminTokenHashes = append(a.adminTokenHashes, sha256.Sum256([]byte(token)))
+	}
 	a.viewRefresh = SharedCall{Run: a.loadView, MinInterval: viewRefreshInterval, FailureLifetime: viewRefreshTimeout}
 	return a
 }
@@ -95,8 +98,11 @@ func (a *Authenticator) AuthenticateAdmin(r *http.Request) error {
 	if token == "" {
 		return errMissingCredential
 	}
-	if hash := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(hash[:], a.adminTokenHash[:]) == 1 {
-		return nil
+	hash := sha256.Sum256([]byte(token))
+	for _, expected := range a.adminTokenHashes {
+		if subtle.ConstantTimeCompare(hash[:], expected[:]) == 1 {
+			return nil
+		}
 	}
 	if _, _, _, err := a.findKey(r.Context(), a.views.GetView(), token); err == nil {
 		return errNotAdmin

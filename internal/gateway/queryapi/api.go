@@ -49,8 +49,8 @@ type Querier interface {
 type API struct {
 	querier Querier
 	meters  *metering.Table[metering.Meter]
-	// cursorKey authenticates cursors. It is the same on every gateway.
-	cursorKey []byte
+	// cursorKeys authenticate cursors, and the first signs them. Every gateway has the one that any other signs with.
+	cursorKeys [][]byte
 	// Exports have their own budget, so that a tenant's slow downloads do not throttle its dashboards.
 	replyBudget, exportBudget *replyBudget
 	// mergeSlots bounds the merges of patterns.
@@ -59,7 +59,7 @@ type API struct {
 
 // New returns the query endpoints of the gateway n.
 func New(n *node.Node, config Config, querier Querier, meters *metering.Table[metering.Meter]) *API {
-	q := &API{querier: querier, meters: meters, cursorKey: n.Credentials.DeriveKey("query cursor"), mergeSlots: newMergeSlots()}
+	q := &API{querier: querier, meters: meters, cursorKeys: n.Credentials.DeriveKeys("query cursor"), mergeSlots: newMergeSlots()}
 	q.replyBudget = newReplyBudget("--reply-memory-mib", config.ReplyMemoryMiB,
 		func(owner *tenant.Tenant) *atomic.Int64 { return &meters.GetOrCreate(owner).ReplyBytes })
 	q.exportBudget = newReplyBudget("--export-memory-mib", config.ExportMemoryMiB,

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -40,20 +41,23 @@ func (q *API) encodeCursor(request *queryclient.Request, cursor queryCursor) str
 		data = binary.BigEndian.AppendUint64(data, uint64(value))
 	}
 	data = append(data, cursor.Position...)
-	copy(data, q.computeCursorTag(request, data[cursorTagBytes:]))
+	copy(data, computeCursorTag(q.cursorKeys[0], request, data[cursorTagBytes:]))
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
 func (q *API) decodeCursor(request *queryclient.Request, text string) (queryCursor, error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) < cursorHeaderBytes || !hmac.Equal(data[:cursorTagBytes], q.computeCursorTag(request, data[cursorTagBytes:])) {
+	isSignedBy := func(key []byte) bool {
+		return hmac.Equal(data[:cursorTagBytes], computeCursorTag(key, request, data[cursorTagBytes:]))
+	}
+	if err != nil || len(data) < cursorHeaderBytes || !slices.ContainsFunc(q.cursorKeys, isSignedBy) {
 		return queryCursor{}, apierror.New(apierror.Invalid, "invalid_cursor", "the cursor was not issued for this tenant, query and time range")
 	}
 	readField := func(index int) int64 { return int64(binary.BigEndian.Uint64(data[cursorTagBytes+8*index:])) }
 	return queryCursor{Now: readField(0), Snapshot: readField(1), AfterSnapshot: readField(2), Position: string(data[cursorHeaderBytes:])}, nil
 }
 
-func (q *API) computeCursorTag(request *queryclient.Request, payload []byte) []byte {
+func computeCursorTag(key []byte, request *queryclient.Request, payload []byte) []byte {
 	scope := fmt.Appendf(nil, "%d %s %q", cursorVersion, request.Tenant.Ref(), request.Query.SQL)
 	for _, bound := range []*int64{request.Query.Start, request.Query.End} {
 		if bound != nil {
@@ -64,7 +68,7 @@ func (q *API) computeCursorTag(request *queryclient.Request, payload []byte) []b
 	if len(request.Query.NamedParameters) > 0 {
 		scope = fmt.Appendf(scope, "%q", request.Query.NamedParameters) // It sorts the names.
 	}
-	mac := hmac.New(sha256.New, q.cursorKey)
+	mac := hmac.New(sha256.New, key)
 	mac.Write(scope)
 	mac.Write(payload)
 	return mac.Sum(nil)[:cursorTagBytes]

@@ -39,7 +39,7 @@ func newQueryFixture(t *testing.T) *queryFixture {
 	f := &queryFixture{t: t, owner: tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.DefaultLimits()}, storage: coordinatortest.NewStorage()}
 	queries := &API{
 		querier:    coordinatortest.NewCluster(f.storage, 2, worker.Config{CPUSlots: 2, MemoryBytes: 1 << 30, CacheBytes: 64 << 20}),
-		cursorKey:  []byte("key"),
+		cursorKeys: [][]byte{[]byte("key")},
 		mergeSlots: newMergeSlots(),
 	}
 	f.queries = queries

@@ -29,13 +29,15 @@ const headerTimeout = 10 * time.Second
 
 // Flags are the command-line flags of every role.
 type Flags struct {
-	Name      string     `required:"" help:"Name of this node, unique in the cluster and stable across restarts."`
-	Zone      string     `help:"Failure domain of this node, such as an availability zone. Replicas are placed in different zones."`
-	Listen    string     `default:"127.0.0.1:0" help:"Address of the internal listener. Off loopback it uses TLS."`
-	Advertise string     `help:"Host name or IP address at which other nodes reach this one (default: the host of --listen, or this machine's name)."`
-	DataDir   string     `required:"" type:"path" help:"Directory for this node's data."`
-	Secret    string     `required:"" help:"Cluster secret of at least 16 bytes. Prefer the environment variable."`
-	LogLevel  slog.Level `default:"info" help:"Minimum level to log: debug, info, warn or error."`
+	Name      string `required:"" help:"Name of this node, unique in the cluster and stable across restarts."`
+	Zone      string `help:"Failure domain of this node, such as an availability zone. Replicas are placed in different zones."`
+	Listen    string `default:"127.0.0.1:0" help:"Address of the internal listener. Off loopback it uses TLS."`
+	Advertise string `help:"Host name or IP address at which other nodes reach this one (default: the host of --listen, or this machine's name)."`
+	DataDir   string `required:"" type:"path" help:"Directory for this node's data."`
+	Secret    string `required:"" help:"Cluster secret of at least 16 bytes. Prefer the environment variable."`
+	// AcceptedSecret is [rpc.SecretFlags.AcceptedSecret].
+	AcceptedSecret string     `help:"Second cluster secret, which peers may use during a rotation. Prefer the environment variable."`
+	LogLevel       slog.Level `default:"info" help:"Minimum level to log: debug, info, warn or error."`
 }
 
 // Node is one running process of a role.
@@ -79,7 +81,7 @@ func Start(role string, flags Flags) (*Node, error) {
 	if flags.Advertise == "" && address.IP.IsUnspecified() {
 		host, err = os.Hostname()
 	}
-	credentials, credentialsErr := rpc.NewCredentials(flags.Secret, host)
+	credentials, credentialsErr := rpc.SecretFlags{Secret: flags.Secret, AcceptedSecret: flags.AcceptedSecret}.NewCredentials(host)
 	if err := errors.Join(err, credentialsErr); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

@@ -34,6 +34,8 @@ type Credentials struct {
 	token       string
 	authorities *x509.CertPool
 	certificate tls.Certificate
+	// accepted is nil outside a rotation of the secret.
+	accepted *Credentials
 }
 
 // NewCredentials derives credentials from secret. The certificate names

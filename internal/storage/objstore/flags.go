@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,14 +11,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
-
-// AccessKeys are static S3 credentials.
-type AccessKeys struct{ AccessKey, SecretKey, SessionToken string }
-
-// DeriveAccessKeys returns the keys that the cluster's object-store nodes accept.
-func DeriveAccessKeys(credentials *rpc.Credentials) AccessKeys {
-	return AccessKeys{AccessKey: "zorvane", SecretKey: hex.EncodeToString(credentials.DeriveKey("object store secret key"))}
-}
 
 // BucketFlags are the flags that the object-store role shares with its clients.
 type BucketFlags struct {
@@ -85,7 +76,7 @@ func (f Flags) buildConfig(credentials *rpc.Credentials) (config S3Config, sourc
 		}
 		return config, "--object-aws-credentials", nil
 	}
-	config.Keys, config.TLS, config.IsReadOnce, config.Proxy = DeriveAccessKeys(credentials), credentials.ClientTLSConfig(), f.IsReadOnce, nil
+	config.Keys, config.TLS, config.IsReadOnce, config.Proxy = selectClientKeys(credentials), credentials.ClientTLSConfig(), f.IsReadOnce, nil
 	return config, "--secret, as --object-access-key is not set", nil
 }
 

@@ -2,6 +2,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -20,17 +21,18 @@ const readyPollInterval = 50 * time.Millisecond
 
 // Config holds the flags of `zorvane dev`.
 type Config struct {
-	DataDir        string `default:"zorvane-data" type:"path" help:"Directory for the data of all nodes."`
-	Listen         string `default:"127.0.0.1:8420" help:"Address of the first gateway's API."`
-	PostgresListen string `help:"Address at which the first gateway serves the PostgreSQL protocol (default: none)."`
-	AdminToken     string `help:"Bearer token of the /admin endpoints (default: random, saved in the data directory)."`
-	Gateways       int    `default:"2" help:"Number of gateways."`
-	Writers        int    `default:"3" help:"Number of writers."`
-	QueryWorkers   int    `default:"3" help:"Number of query workers."`
-	ObjectStores   int    `default:"1" help:"Number of object store nodes. With several, each object has two copies."`
-	Queues         int    `default:"3" help:"Number of queue nodes, at least 3."`
-	Zones          int    `default:"1" help:"Number of zones, named a, b, c and so on, over which the nodes of each role are spread."`
-	ObjectFaults   string `default:"s3" enum:"none,s3,throttled,hostile" help:"Latency and errors that the object store injects: none, s3, throttled or hostile."`
+	DataDir         string `default:"zorvane-data" type:"path" help:"Directory for the data of all nodes."`
+	Listen          string `default:"127.0.0.1:8420" help:"Address of the first gateway's API."`
+	PostgresListen  string `help:"Address at which the first gateway serves the PostgreSQL protocol (default: none)."`
+	AdminToken      string `help:"Bearer token of the /admin endpoints (default: random, saved in the data directory)."`
+	AllowsPlaintext bool   `name:"api-allow-plaintext" help:"Allow --listen and --postgres-listen beyond loopback, where keys cross the network unencrypted."`
+	Gateways        int    `default:"2" help:"Number of gateways."`
+	Writers         int    `default:"3" help:"Number of writers."`
+	QueryWorkers    int    `default:"3" help:"Number of query workers."`
+	ObjectStores    int    `default:"1" help:"Number of object store nodes. With several, each object has two copies."`
+	Queues          int    `default:"3" help:"Number of queue nodes, at least 3."`
+	Zones           int    `default:"1" help:"Number of zones, named a, b, c and so on, over which the nodes of each role are spread."`
+	ObjectFaults    string `default:"s3" enum:"none,s3,throttled,hostile" help:"Latency and errors that the object store injects: none, s3, throttled or hostile."`
 
 	CPUs map[string]string `name:"cpus" placeholder:"ROLE=FIRST-LAST" help:"CPUs that the nodes of a role divide among them, on Linux (default: all roles share all CPUs)."`
 }
@@ -66,10 +68,18 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, onReady func(c
 	if err := api.CheckAdminToken(saved.AdminToken, config.Listen); err != nil {
 		return err
 	}
+	if !config.AllowsPlaintext {
+		if err := cmp.Or(api.CheckPlaintextAddress("--listen", config.Listen), api.CheckPlaintextAddress("--postgres-listen", config.PostgresListen)); err != nil {
+			return err
+		}
+	}
 	defer saved.releasePorts()
 	processes, access, err := planProcesses(config, saved)
 	if err != nil {
 		return err
+	}
+	for _, planned := range processes {
+		planned.environment = append(planned.environment, fmt.Sprint("ZORVANE_API_ALLOW_PLAINTEXT=", config.AllowsPlaintext))
 	}
 	if err := saved.save(); err != nil {
 		return err

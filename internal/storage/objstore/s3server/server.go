@@ -38,8 +38,9 @@ type Config struct {
 	Region  string
 	// Zone, if set, is sent in each reply.
 	Zone string
-	// Keys must sign every request.
-	Keys objstore.AccessKeys
+	// Keys or one of OtherKeys must sign every request.
+	Keys      objstore.AccessKeys
+	OtherKeys []objstore.AccessKeys
 	// TLS, if set, is required of every connection.
 	TLS    *tls.Config
 	Faults Profile
@@ -121,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
-		config.Region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil, options...)
+		config.Region, accounts{auth.NewIAMServiceSingle(root), config.OtherKeys}, nil, nil, nil, nil, options...)
 	if err != nil {
 		return fmt.Errorf("create S3 server: %w", err)
 	}
