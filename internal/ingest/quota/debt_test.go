@@ -62,7 +62,7 @@ func TestSuccessorDropsOnlyADebtThatTheOwnerHasPaid(t *testing.T) {
 				owner.grantLease(&leaseRequest{Tenant: ref, Quota: quota, Revision: int64(2 + index)})
 			}
 
-			successor.sendDebtReport(getReport(successor))
+			successor.sendReport(getReport(successor))
 			require.Equal(t, testCase.isPaid, getReport(owner) == nil, "owner")
 			require.Equal(t, testCase.isPaid, getReport(successor) == nil, "successor")
 		})

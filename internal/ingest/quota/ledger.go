@@ -9,7 +9,8 @@ import (
 
 // leaseRequest asks a tenant's owner for tokens.
 type leaseRequest struct {
-	Tenant  tenant.Ref
+	Tenant tenant.Ref
+	// Gateway is empty if the request only reports the balance of another ledger.
 	Gateway string
 	// Quota is the tenant's quota at metastore revision Revision. The owner keeps the newest one that it has seen.
 	Quota    Quota
@@ -62,6 +63,8 @@ type ledger struct {
 	debtID uint64
 	// ownerID identifies the owner's process, since a restart keeps its name and loses its ledgers.
 	ownerID uint64
+	// grantorID is the ownerID of the ledger that last granted the tokens which this one lacks, or 0 if that is unknown.
+	grantorID uint64
 }
 
 func newLedger(now time.Duration, request *leaseRequest) *ledger {
@@ -81,7 +84,9 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		l.applyDebtReport(now, request)
 		return leaseGrant{DebtReply: l.describeDebt(now, request.Tenant)}
 	}
-	l.rates[request.Gateway] = rateMeter{rate: request.Rate, updatedAt: now + reportLifetime}
+	if request.Gateway != "" {
+		l.rates[request.Gateway] = rateMeter{rate: request.Rate, updatedAt: now + reportLifetime}
+	}
 
 	grant := leaseGrant{OwnerID: l.ownerID, OthersRate: l.sumRates(now).subtract(request.Rate).atLeast(Amount{})}
 	l.bucket.refill(now)
@@ -90,8 +95,11 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		l.bucket.balance = l.bucket.balance.atMost(l.bucket.quota.Rate.scale(request.RefusalAge.Seconds()))
 	}
 	isSameQuota := request.Quota == l.bucket.quota
-	if isSameQuota && request.GrantorID != l.ownerID {
-		l.bucket.balance = l.bucket.balance.atMost(request.Quota.Burst.subtract(request.UsedBurst))
+	if remaining := request.Quota.Burst.subtract(request.UsedBurst); isSameQuota && request.GrantorID != l.ownerID && !remaining.covers(l.bucket.balance) {
+		l.bucket.balance, l.grantorID = l.bucket.balance.atMost(remaining), request.GrantorID
+	}
+	if request.Gateway != "" {
+		l.grantorID = l.ownerID
 	}
 	if request.Cost != (Amount{}) {
 		grant.Refusal = l.bucket.take(now, request.Cost, request.Held)
@@ -108,6 +116,28 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		grant.UsedBurst = request.Quota.Burst.subtract(l.bucket.balance.atLeast(Amount{}))
 	}
 	return grant
+}
+
+// isSignificant reports whether amount, in some resource, takes over a second to refill and is over a tenth of the burst.
+func (l *ledger) isSignificant(amount Amount) bool {
+	return !l.bucket.quota.Rate.atLeast(l.bucket.quota.Burst.scale(evenLeaseFraction + demandLeaseFraction)).covers(amount)
+}
+
+// isDepleted reports whether a new ledger would let the tenant exceed its quota noticeably.
+func (l *ledger) isDepleted() bool {
+	return l.isSignificant(l.bucket.quota.Burst.subtract(l.bucket.balance))
+}
+
+// newReport returns the request that lowers another ledger to this one's balance, or nil unless that is depleted.
+func (l *ledger) newReport(now time.Duration, ref tenant.Ref) *leaseRequest {
+	if l.bucket.refill(now); !l.isDepleted() {
+		return nil
+	}
+	if report := l.newDebtReport(now, ref); report != nil {
+		return report
+	}
+	usedBurst := l.bucket.quota.Burst.subtract(l.bucket.balance.atLeast(Amount{}))
+	return &leaseRequest{Tenant: ref, Quota: l.bucket.quota, Revision: l.revision, UsedBurst: usedBurst, GrantorID: l.grantorID}
 }
 
 // newDebtReport returns nil unless the ledger has a debt that takes over a second to pay off.

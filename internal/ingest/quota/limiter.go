@@ -4,7 +4,7 @@
 // to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. A gateway with no
 // route to the owner asks through a queue node. While the owner answers neither way, the next gateway in the same order takes its role.
 // A gateway that reaches none of them admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
-// protocol and do no I/O; this file, account.go, debt.go and relay.go connect them to the clock and the network.
+// protocol and do no I/O; this file, account.go, replication.go, relay.go and saved.go connect them to the clock, the network and the disk.
 package quota
 
 import (
@@ -65,6 +65,7 @@ type Limiter struct {
 	membership       atomic.Pointer[membership]
 	fallbackCount    atomic.Int64
 	relayURLs        atomic.Pointer[[]string]
+	file             bucketFile
 
 	mutex   sync.Mutex // Guards ledgers and their contents.
 	ledgers map[tenant.Ref]*ledger
@@ -142,19 +143,22 @@ func (m *membership) findOwners(ref tenant.Ref) []*peer {
 
 func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	now, state := l.getNow(), l.ledgers[request.Tenant]
 	if state == nil {
 		state = newLedger(now, request)
 		state.ownerID = l.ownerID
 		l.ledgers[request.Tenant] = state
 	}
-	previousDebtID := state.debtID
 	grant := state.grantLease(now, request)
-	if request.DebtID == 0 && state.debtID != previousDebtID {
-		if report := state.newDebtReport(now, request.Tenant); report != nil {
-			go l.sendDebtReport(report)
+	var report *leaseRequest
+	if !grant.Refusal.IsRefused() && state.isSignificant(request.Cost) {
+		if report = state.newReport(now, request.Tenant); report != nil {
+			l.file.setBucket(request.Tenant, state)
 		}
+	}
+	l.mutex.Unlock()
+	if report != nil {
+		l.copyBucket(report)
 	}
 	return grant
 }

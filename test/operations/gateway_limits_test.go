@@ -21,8 +21,8 @@ func buildRepeatedEvents(eventCount int) client.IngestRequest {
 	return client.IngestRequest{Body: bytes.Repeat([]byte("{\"index\": 1}\n"), eventCount)}
 }
 
-// A tenant uses most of its burst through the gateway that holds its quota, which then pauses. The control leaves it running.
-func TestKnownBugPausedOwnerRepeatsBurst(t *testing.T) {
+// A tenant uses most of its burst through the gateway that holds its quota, which then pauses.
+func TestPausedOwnerDoesNotRepeatBurst(t *testing.T) {
 	const tenantCount, burstEventCount, requestEventCount = 12, 1000, 900
 	d := startSmallDeployment(t, map[string]int{"gateway": 2}, nil)
 	var accounts []*account
@@ -35,32 +35,28 @@ func TestKnownBugPausedOwnerRepeatsBurst(t *testing.T) {
 	for _, a := range accounts {
 		isAccepted[a] = d.ingestOnce(a, "gateway-1", buildRepeatedEvents(requestEventCount)) == http.StatusOK
 	}
-	if !knownbugs.IsControl() {
-		require.NoError(t, d.processes["gateway-1"].Process.Signal(syscall.SIGSTOP))
-	}
+	require.NoError(t, d.processes["gateway-1"].Process.Signal(syscall.SIGSTOP))
 	exceededCount := 0
 	for _, a := range accounts {
 		if d.ingestOnce(a, "gateway-0", buildRepeatedEvents(requestEventCount)) == http.StatusOK && isAccepted[a] {
 			exceededCount++
 		}
 	}
-	knownbugs.ReportResult(t, exceededCount > 0, "%d of %d tenants sent %d events with a burst of %d", exceededCount, tenantCount, 2*requestEventCount, burstEventCount)
+	require.Zero(t, exceededCount, "%d of %d tenants sent %d events with a burst of %d", exceededCount, tenantCount, 2*requestEventCount, burstEventCount)
 }
 
-// A tenant is in debt after a request larger than its burst, and the only gateway restarts. The control leaves it running.
-func TestKnownBugRestartedGatewaysForgetDebt(t *testing.T) {
+// A tenant is in debt after a request larger than its burst, and the only gateway restarts.
+func TestRestartedGatewayKeepsDebt(t *testing.T) {
 	d := startSmallDeployment(t, nil, nil)
 	a, other := d.createAccountWithLimits("acme", map[string]any{"ingest_events_per_second": 1}), d.createAccount("other")
 	other.sendEvents(1)
 	require.True(t, pollUntil(time.Minute, func() bool { return d.ingestOnce(a, "gateway-0", buildRepeatedEvents(1000)) == http.StatusOK }),
 		"a full bucket must accept a request")
-	if !knownbugs.IsControl() {
-		d.killNodes("gateway-0")
-		d.startNodes("gateway-0")
-	}
+	d.killNodes("gateway-0")
+	d.startNodes("gateway-0")
 	other.sendEvents(1)
 	status := d.ingestOnce(a, "gateway-0", buildRepeatedEvents(1000))
-	knownbugs.ReportResult(t, status == http.StatusOK, "with a quota of 1 event/s, another 1,000 events got %d", status)
+	require.Equal(t, http.StatusTooManyRequests, status, "another 1,000 events with a quota of 1 event/s")
 }
 
 // Four small OTLP requests flatten to 28 million values each. The gateway must grow by under twice --request-memory-mib.
