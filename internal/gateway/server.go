@@ -223,7 +223,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopLoops()
 	loops.Go(func() { s.followView(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
-	loops.Go(func() { s.ingestAPI.Quotas.ReplicateDebts(loopCtx) })
 	loops.Go(func() {
 		retry.RepeatUntilDone(loopCtx, cleanupInterval, func() { s.meters.RemoveDeleted(s.Views.GetView()) })
 	})
@@ -235,7 +234,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 
 	serveErr := make(chan error, 1)
-	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath)
+	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath, s.ingestAPI.IsSaturated)
 	go func() { serveErr <- apiServer.Serve(timeoutListener{listener}) }()
 	s.node.Logger.Info("serving the public API", "address", listener.Addr().String(), "tls", s.config.TLSCertFile != "")
 	select {

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -86,11 +87,12 @@ type Dependencies struct {
 // Resources are the limits that an ingest request passes. Tenants share each of them fairly.
 //
 // Invariant: a large decode holds no slot of Overload. It can be preempted only between events, so otherwise a small request could
-// wait for the whole of a 32 MiB one. LargeDecodeSlots also bound the memory of the large bodies that are being decoded.
+// wait for the whole of a 32 MiB one.
 type Resources struct {
 	Quotas           *quota.Limiter
 	Memory           *body.Budget
 	Overload         *overload.Limiter
+	Refusals         RefusalPacers
 	LargeDecodeSlots *fairqueue.Scheduler
 	// OversizedDecodeSlot replaces a large decode slot for a body that flattens past batch.MaxTypicalBytes.
 	OversizedDecodeSlot *fairqueue.Scheduler
@@ -110,7 +112,6 @@ type API struct {
 	tenants          *metering.Table[tenantState]
 	inflightRequests inflight.Tracker
 	claims           claimshare.Ledger
-	refusals         refusalPacers
 	appender         *hedge.Appender
 	bulk             bulkPath
 }
@@ -133,10 +134,13 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		Quotas:              quota.NewLimiter(n.Name, n.RPC, n.Mux, a.placementConfig.SharedRate),
 		Memory:              body.NewBudget(config.RequestMemoryMiB << 20),
 		Overload:            newIngestLimiter(slotCount, config.RequestMemoryMiB<<20),
+		Refusals:            newRefusalPacers(slotCount, a.MaxConnections),
 		LargeDecodeSlots:    fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
 		OversizedDecodeSlot: fairqueue.NewScheduler(1),
 	}
-	a.refusals = newRefusalPacers(slotCount, a.MaxConnections)
+	if err := a.Quotas.OpenFile(filepath.Join(n.DataDirectory, "quota-buckets")); err != nil {
+		n.Logger.Warn("cannot load the saved quota buckets; they start full", "error", err)
+	}
 	a.tenants, a.metrics = metering.NewTable(a.newTenantState), a.registerMetrics()
 	a.initializeBulkPath()
 	a.registerRoutes()
@@ -150,6 +154,7 @@ func (a *API) Run(ctx context.Context) {
 	loops.Go(func() { a.checkObjectStore(ctx) })
 	loops.Go(func() { a.manageReservations(ctx) })
 	loops.Go(func() { a.reportLosses(ctx) })
+	loops.Go(func() { a.Quotas.ReplicateBuckets(ctx) })
 	syncer := claimshare.Syncer{Ledger: &a.claims, Views: a.Views, Queue: a.Queue, RPC: a.node.RPC, GatewayRole: a.node.Role}
 	loops.Go(func() { syncer.Run(ctx) })
 	loops.Wait()

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// Refusals are answered late once they take these fractions of the CPU. On a connection that a proxy shares, that would also
-	// take the connection from other tenants, so the fraction covers four times the capacity (journal/refusals.md).
-	dedicatedRefusalShare, sharedRefusalShare = 0.05, 0.35
+	// Refusals are answered late once they take dedicatedRefusalShare of the CPU, and then get waitingRefusalShare. On a connection
+	// that a proxy shares, that would also take the connection from other tenants, so sharedRefusalShare covers four times the
+	// capacity (journal/refusals.md).
+	dedicatedRefusalShare, waitingRefusalShare, sharedRefusalShare = 0.2, 0.02, 0.35
 	// These are the CPU times of receiving and refusing a request, and of each KiB of its body.
 	http1RefusalCost, http2RefusalCost = 18 * time.Microsecond, 50 * time.Microsecond
 	refusalCostPerKiB                  = 250 * time.Nanosecond
@@ -23,14 +24,19 @@ const (
 	MaxRefusalAge = 3 * time.Second
 )
 
-// refusalPacers bound the work of refusing, by the kind of connection.
-type refusalPacers struct{ dedicated, shared *overload.Pacer }
+// RefusalPacers bound the work of refusing, by the kind of connection.
+type RefusalPacers struct{ Dedicated, Shared *overload.Pacer }
 
 // newRefusalPacers leaves a quarter of maxConnections to requests that are not waiting for their refusal.
-func newRefusalPacers(slotCount, maxConnections int) refusalPacers {
-	return refusalPacers{
-		dedicated: overload.NewPacer(dedicatedRefusalShare*float64(slotCount), maxConnections*5/8),
-		shared:    overload.NewPacer(sharedRefusalShare*float64(slotCount), maxConnections/8),
+func newRefusalPacers(slotCount, maxConnections int) RefusalPacers {
+	newPacer := func(share, waitingShare float64, maxWaitingCount int) *overload.Pacer {
+		return overload.NewPacer(overload.PacerConfig{
+			Share: share * float64(slotCount), WaitingShare: waitingShare * float64(slotCount), MaxWaitingCount: maxWaitingCount,
+		})
+	}
+	return RefusalPacers{
+		Dedicated: newPacer(dedicatedRefusalShare, waitingRefusalShare, maxConnections*5/8),
+		Shared:    newPacer(sharedRefusalShare, sharedRefusalShare, maxConnections/8),
 	}
 }
 
@@ -43,9 +49,9 @@ func (a *API) paceRefusal(w http.ResponseWriter, r *http.Request, request *inges
 	}
 	byteCount := max(httpapi.DiscardBodyWithin(w, r, timeout), int64(request.wireBytes))
 	cost += time.Duration(byteCount>>10)*refusalCostPerKiB + request.decodeTime
-	pacer := a.refusals.dedicated
+	pacer := a.Refusals.Dedicated
 	if httpapi.GetConnection(r).RecordRefusal(request.owner.ID) {
-		pacer = a.refusals.shared
+		pacer = a.Refusals.Shared
 	}
 	// With equal delays, the retries would arrive in bursts.
 	maxWait := MaxRefusalAge - rand.N(MaxRefusalAge/3) - (clock.GetUptime() - request.startedAt)

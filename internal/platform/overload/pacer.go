@@ -15,18 +15,26 @@ const (
 	pacerInterval = 5 * time.Millisecond
 )
 
+// PacerConfig holds the parameters of a pacer. A share is in CPU seconds per second.
+type PacerConfig struct {
+	// Refusals start to wait once they take more than Share, and then get WaitingShare until none waits. That may be much less,
+	// because the cost of waiting has then been paid: the clients have opened their connections.
+	Share, WaitingShare float64
+	// MaxWaitingCount bounds the waiting refusals. Further ones do not wait.
+	MaxWaitingCount int
+}
+
 // Pacer bounds the CPU time that a process spends on refusals, by answering them late. A client that waits for its reply sends
 // nothing on that connection or stream, whether or not it obeys Retry-After. It is safe for concurrent use.
 //
 // Invariants:
-//  1. No refusal waits while all of them together take less than the share. A waiting one occupies a connection, which a proxy may
+//  1. No refusal waits while all of them together stay within Share. A waiting one occupies a connection, which a proxy may
 //     share with other tenants, and makes a client with an unbounded pool open another.
-//  2. Beyond that, tenants divide the share in max-min fair order. So those with few refusals still get them at once.
+//  2. Waiting refusals are released in max-min fair order. So a tenant with few of them still gets them at once.
 //  3. A refusal is released at its deadline whatever the share. So n connections add at most n refusals per maximum wait.
 type Pacer struct {
-	share           float64
-	maxWaitingCount int
-	createdAt       time.Time
+	config    PacerConfig
+	createdAt time.Time
 
 	mutex sync.Mutex // Guards the fields below.
 	queue *fairqueue.Queue[[]*refusal]
@@ -41,12 +49,9 @@ type refusal struct {
 	released chan struct{}
 }
 
-// NewPacer returns a pacer that lets refusals take share CPU seconds per second. None waits while maxWaitingCount others do.
-func NewPacer(share float64, maxWaitingCount int) *Pacer {
-	return &Pacer{
-		share: share, maxWaitingCount: maxWaitingCount, createdAt: time.Now(),
-		queue: fairqueue.NewQueue[[]*refusal](share * float64(pacerBurst)), paidUntil: -pacerBurst,
-	}
+// NewPacer returns a pacer whose share is unused.
+func NewPacer(config PacerConfig) *Pacer {
+	return &Pacer{config: config, createdAt: time.Now(), queue: fairqueue.NewQueue[[]*refusal](config.WaitingShare * float64(pacerBurst)), paidUntil: -pacerBurst}
 }
 
 // WaitForTurn returns when a refusal of tenant that takes the CPU time cost may be sent, and after maxWait at the latest.
@@ -55,11 +60,11 @@ func (p *Pacer) WaitForTurn(tenant string, cost, maxWait time.Duration) (hasWait
 	now := time.Since(p.createdAt)
 	f := p.queue.OpenFlow(now, tenant, 1)
 	if !p.isReleasing && p.paidUntil <= now {
-		p.chargeRefusal(now, f, cost)
+		p.chargeRefusal(now, f, cost, p.config.Share)
 		p.mutex.Unlock()
 		return false
 	}
-	if p.waitingCount >= p.maxWaitingCount || maxWait <= 0 {
+	if p.waitingCount >= p.config.MaxWaitingCount || maxWait <= 0 {
 		f.Close()
 		p.mutex.Unlock()
 		return false
@@ -88,8 +93,8 @@ func (p *Pacer) WaitForTurn(tenant string, cost, maxWait time.Duration) (hasWait
 }
 
 // chargeRefusal also ends one use of f. It charges at most one burst, so that no refusal delays the others for longer.
-func (p *Pacer) chargeRefusal(now time.Duration, f *fairqueue.Flow[[]*refusal], cost time.Duration) {
-	p.paidUntil = max(p.paidUntil, now-pacerBurst) + min(time.Duration(float64(cost)/p.share), pacerBurst)
+func (p *Pacer) chargeRefusal(now time.Duration, f *fairqueue.Flow[[]*refusal], cost time.Duration, share float64) {
+	p.paidUntil = max(p.paidUntil, now-pacerBurst) + min(time.Duration(float64(cost)/share), pacerBurst)
 	p.queue.RecordGrant(f, float64(cost))
 	f.Close()
 }
@@ -111,7 +116,7 @@ func (p *Pacer) releaseRefusals() {
 		for f := p.queue.GetFirst(); f != nil && p.paidUntil <= now; f = p.queue.GetFirst() {
 			r := f.State[0]
 			p.removeRefusal(f, 0)
-			p.chargeRefusal(now, f, r.cost)
+			p.chargeRefusal(now, f, r.cost, p.config.WaitingShare)
 			close(r.released)
 		}
 		p.isReleasing = p.queue.GetFirst() != nil

@@ -39,9 +39,9 @@ func runFlood(t *testing.T, pacer *Pacer, tenant string, connectionCount int, du
 
 func TestRefusalsWithinTheShareDoNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer := NewPacer(0.1, 100)
+		pacer := NewPacer(PacerConfig{Share: 0.2, WaitingShare: 0.1, MaxWaitingCount: 100})
 		for range 50 {
-			for range 90 {
+			for range 190 {
 				require.False(t, pacer.WaitForTurn("a", testRefusalCost, testMaxWait))
 			}
 			time.Sleep(100 * time.Millisecond)
@@ -51,7 +51,7 @@ func TestRefusalsWithinTheShareDoNotWait(t *testing.T) {
 
 func TestFloodsDivideTheShareAndHardlyDelayOtherRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer := NewPacer(0.1, 10_000)
+		pacer := NewPacer(PacerConfig{Share: 0.2, WaitingShare: 0.1, MaxWaitingCount: 10_000})
 		var group sync.WaitGroup
 		for tenant, connectionCount := range map[string]int{"a": 50, "b": 500} {
 			group.Go(func() {
@@ -74,14 +74,14 @@ func TestFloodsDivideTheShareAndHardlyDelayOtherRefusals(t *testing.T) {
 func TestRefusalsWaitAtMostMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount = 4000
-		assert.LessOrEqual(t, runFlood(t, NewPacer(0.1, 10_000), "a", connectionCount, 10*time.Second), 1000+connectionCount/testMaxWait.Seconds())
+		assert.LessOrEqual(t, runFlood(t, NewPacer(PacerConfig{Share: 0.2, WaitingShare: 0.1, MaxWaitingCount: 10_000}), "a", connectionCount, 10*time.Second), 1000+connectionCount/testMaxWait.Seconds())
 		time.Sleep(time.Second)
 	})
 }
 
 func TestRefusalDoesNotWaitBeyondMaxWaitingCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer := NewPacer(0.1, 1)
+		pacer := NewPacer(PacerConfig{Share: 0.2, WaitingShare: 0.1, MaxWaitingCount: 1})
 		for range 3 {
 			go pacer.WaitForTurn("a", time.Hour, testMaxWait)
 			synctest.Wait()

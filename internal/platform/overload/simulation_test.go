@@ -71,6 +71,19 @@ func TestOverloadFromAllTenantsKeepsGoodputAndEnds(t *testing.T) {
 	}
 }
 
+// Without a history, the first requests of an overload decide the order, and a small tenant that sends three of them waits.
+func TestSmallTenantsDoNotWaitAtTheStartOfAnOverload(t *testing.T) {
+	t.Parallel()
+	s := newSimulator(0, 1)
+	s.serviceRate = 0.45 * capacity // Refusals and the network take the rest.
+	tenants := s.addPopulation(4000, 1.1, capacity/3)
+	s.runFor(time.Minute)
+	scaleRates(tenants, 8)
+	overloaded := s.runFor(4 * time.Second)
+	small := listUnderFairShare(tenants, s.summarize(overloaded, tenants...).goodput*capacity)
+	assert.Less(t, s.summarize(overloaded, small...).p99, promisedLatency)
+}
+
 func TestStormOfRequestsLeavesNoLastingBacklog(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulator) {
 		tenants := s.addPopulation(10_000, 0, 0.7*capacity)

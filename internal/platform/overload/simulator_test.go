@@ -10,7 +10,7 @@ import (
 )
 
 // testConfig is that of a gateway with four processors, in requests of the reference workload.
-var testConfig = Config{MinLimit: 150, MaxLimit: 10_000, Credit: 140, History: 10 * time.Second, MinQueueCost: 1200, TargetDelay: 20 * time.Millisecond, MaxWait: 2 * time.Second}
+var testConfig = Config{MinLimit: 150, MaxLimit: 10_000, Credit: 140, History: time.Minute, MinQueueCost: 1200, TargetDelay: 20 * time.Millisecond, MaxWait: 2 * time.Second}
 
 const (
 	capacity = 4000.0 // requests per second
