@@ -55,5 +55,5 @@ one call per queue node would be the next step.
 
 ## Limits
 
-A partition without a quorum could hold anyone's records, so it raises every tenant's lag. A quarantined record is committed but
+A partition without a quorum raises every tenant's lag [if a gateway is lost with it](partition-outages.md). A quarantined record is committed but
 not visible, so it makes its tenant's lag unknown.

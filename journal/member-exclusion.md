@@ -23,7 +23,7 @@ splits the network or damages a disk within a few steps of each change. It also 
 
 | rule | failing seeds |
 |---|---|
-| As built | None of 4,000 lost a record |
+| As built | 0 of 8,000 |
 | The filter follows the applied state, as etcd's membership does | 11 of 200 |
 | No suspension before the exclusion | 20 of 200 |
 | No suspension before the member counts again | 31 of 200 |

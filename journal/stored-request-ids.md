@@ -15,7 +15,7 @@ The files now hold the IDs of their requests, and a request's age selects a look
 
 The coarse time is that of the request's first timed event, in buckets of 2^39 ns. It is the same in every attempt. The earliest event time would be too, but one late
 event would then send the ID to the file of outliers. An entry keeps 80 bits of the ID. With 6 million requests of one tenant in a bucket and 10^10 lookups, the chance
-of any false match is about 5 in 10^8. A request whose retry cannot be recognized has a random ID, and stores none.
+of any false match is about 5 in 10^8. A request whose retry cannot be recognized has a random ID. That was not stored at first, and now is [for its hedges](partition-outages.md#expiry).
 
 An ID goes to an output whose rows overlap its bucket. If there is none, it goes to a file without rows, which catalogs list only for lookups. That keeps the
 time bounds of all other files exact. It serves a request whose events were all duplicates, and will serve one whose events are erased.

@@ -72,7 +72,8 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		replica.Manifests = catalog.NewManifestCache(store, c.ManifestCacheMiB<<20)
 		replica.CheckStore = backup.RollbackDetector{Metastore: m.metastore, Store: store, Logger: m.Logger}.CheckStore
 		m.peers.ReportBucketCheck(replica.IsLoaded)
-		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: m.queue}, newPollingClient().ReadSnapshot)
+		backlogs := freshness.NewBacklogReader(m.queue, m.metastore.PartitionStore, m.views, m.RPC)
+		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: backlogs}, newPollingClient().ReadSnapshot)
 		catalog.Serve(m.Node, replica, tracker, m.views.GetView)
 		placements := catalog.ServeLocations(m.Node, store)
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})

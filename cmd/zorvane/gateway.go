@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/gateway"
+	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -47,12 +48,14 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			return err
 		}
 		m.peers.Follow(ctx)
+		appends := freshness.NewAppendLog(m.queue, m.views)
+		freshness.ListAppendedTenants.Handle(m.Mux, appends.ListTenants)
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
 			Metastore:     m.metastore,
 			Views:         m.views,
 			Peers:         m.peers,
 			SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, RequiresLog: true, Recovery: m.metastore.Recovery}.Sync,
-			Queue:         m.queue,
+			Queue:         appends,
 			Objects:       store,
 			Catalog:       catalogclient.NewClient(m.RPC, m.views.GetView),
 			Queries:       queryclient.NewClient(m.RPC, m.views.GetView),

@@ -27,6 +27,7 @@ func (c *writerCommand) Validate() error {
 func (c *writerCommand) Run(ctx context.Context) error {
 	return c.runStoreClient(ctx, writerclient.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		m.register()
+		writer.ServeLinkChecks(m.Mux, m.queue, dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), m.views)
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
 			Partitions: m.metastore.PartitionStore, Entries: m.metastore.EntryStore, Tenants: m.metastore.TenantStore,
 			Views: m.views, Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), Objects: store,

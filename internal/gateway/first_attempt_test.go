@@ -65,7 +65,7 @@ func TestRecordShowsTheAgeOfARecognizableRequest(t *testing.T) {
 	}
 
 	_, isIDStored := new(sendRequest(untimed)).GetRequestTimes()
-	require.False(t, isIDStored, "a random request ID is not worth storing")
+	require.True(t, isIDStored, "a partition without a quorum can keep a hedge past the window")
 
 	reply := c.gateways[0].send(t, http.MethodPost, "/v1/ingest/logs", key, []byte(untimed), api.FirstAttemptHeader, "2026-03-01T12:00:00")
 	require.Equal(t, http.StatusBadRequest, reply.status)

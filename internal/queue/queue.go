@@ -106,6 +106,8 @@ type Reference struct {
 type AppendResult struct {
 	// Offset is the offset of the record.
 	Offset uint64
+	// TrimmedOffset is the number of the partition's trimmed records.
+	TrimmedOffset uint64
 	// BacklogBytes is the payload size of the partition's untrimmed records.
 	BacklogBytes int64
 	// NodeBytes is the size of the leader's WAL, which all of its partitions of this class share, and of what their pointers reference.

@@ -15,6 +15,6 @@ A claims partition without quorum was replaced only on three live nodes. It now 
 
 ## The lag of a data partition without quorum
 
-`TestKnownBugPartitionWithoutQuorumRaisesLag`. Gateways fail over to other partitions, so any tenant may have an acknowledged
+Fixed by [asking the gateways](../partition-outages.md). Gateways fail over to other partitions, so any tenant may have an acknowledged
 record there. Its two copies can be on the dead members, so the third cannot prove that there is none, and a success of `wait_for_ingest`
 would be a guess. Only a tenant that was created after the partition began to drain could be exempted. That helps no existing tenant.

@@ -40,20 +40,27 @@ func (h *harness) countVisibleEvents(clients []*client.Client, round int) (event
 	return eventCount
 }
 
-// One of two writers is cut off from the object store for 20 s, and recovers. 15 s later the other one is cut off from it. Its
+// One of two writers is cut off from a role for 20 s, and recovers. 15 s later the other one is cut off from it. Its
 // partitions must move to the healthy writer, so that all events are visible within 30 s.
-func TestSecondWriterWithoutTheObjectStoreLosesItsPartitions(t *testing.T) {
+func TestSecondStalledWriterLosesItsPartitions(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"object-store", "deduplicator"} {
+		t.Run(role, func(t *testing.T) { checkSecondStalledWriter(t, role) })
+	}
+}
+
+func checkSecondStalledWriter(t *testing.T, role string) {
 	h := startHarness(t, options{tenantCount: 9, objectFaults: "none", arguments: []string{"--writers", "2"}})
-	clients, stores := h.connectTenants(), h.listNames("object-store")
+	clients, peers := h.connectTenants(), h.listNames(role)
 	h.sendRound(clients, 0, 5)
 	h.waitUntilCommitted()
-	heal := h.partitionNetwork([]string{"writer-0"}, stores, outboundPackets)
+	heal := h.partitionNetwork([]string{"writer-0"}, peers, outboundPackets)
 	h.sendRound(clients, 1, 5)
 	time.Sleep(20 * time.Second)
 	heal()
 	time.Sleep(15 * time.Second)
 	h.waitUntilCommitted()
-	defer h.partitionNetwork([]string{"writer-1"}, stores, outboundPackets)()
+	defer h.partitionNetwork([]string{"writer-1"}, peers, outboundPackets)()
 	deadline, expectedCount := time.Now().Add(30*time.Second), 10*len(clients)
 	h.sendRound(clients, 2, 10)
 	visibleCount := 0

@@ -158,12 +158,11 @@ func (h *harness) listZones(names []string) (zones []string) {
 	return slices.Compact(slices.Sorted(slices.Values(zones)))
 }
 
-// The added queue nodes get only data partitions, so the claim shards keep their quorum without them.
-func TestDataPartitionWithoutQuorumDelaysOnlyItsOwnRecords(t *testing.T) {
-	h := startHarness(t, options{})
+// addDataQueueNodes returns two new members of a shared partition. They get only data partitions, so the claim shards keep their quorum without them.
+func (h *harness) addDataQueueNodes() (added []string) {
 	h.Stop(syscall.SIGTERM)
 	h.Restart("--queues", "5")
-	added := []string{"queue-3", "queue-4"}
+	added = []string{"queue-3", "queue-4"}
 	h.waitUntil("a partition is on both added nodes", func(ctx context.Context) error {
 		status, err := h.readStatus(ctx)
 		if !slices.ContainsFunc(status.Partitions, func(p api.PartitionStatus) bool {
@@ -173,6 +172,12 @@ func TestDataPartitionWithoutQuorumDelaysOnlyItsOwnRecords(t *testing.T) {
 		}
 		return err
 	})
+	return added
+}
+
+func TestDataPartitionWithoutQuorumDelaysOnlyItsOwnRecords(t *testing.T) {
+	h := startHarness(t, options{})
+	added := h.addDataQueueNodes()
 	h.startLoad()
 	restart := h.killNodes(added...)
 	_, err := h.readStatus(t.Context())

@@ -5,11 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
@@ -19,19 +17,6 @@ func selectByTrigger[T any](triggerValue, controlValue T) T {
 		return controlValue
 	}
 	return triggerValue
-}
-
-// Two of five queue nodes die, and a tenant is created afterwards. Once all of its events are visible, wait_for_ingest must
-// succeed. The control kills one node.
-func TestKnownBugPartitionWithoutQuorumRaisesLag(t *testing.T) {
-	d := startSmallDeployment(t, map[string]int{"queue": 5}, nil)
-	d.killPartitionMembers("shared", selectByTrigger(2, 1))
-	time.Sleep(35 * time.Second) // The controller replaces the partitions of a node that has had no lease for 20 s.
-	a := d.createAccount("acme")
-	a.sendEvents(10)
-	waitUntil(t, "the events are visible", a.checkEachEventIsVisibleOnce)
-	_, err := d.connectOnce(a, "gateway-0").Query(t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM logs", ReadOptions: api.ReadOptions{WaitForIngest: true}})
-	knownbugs.ReportResult(t, err != nil, "all 10 events are visible, and wait_for_ingest gives the error %v", err)
 }
 
 // With backups disabled, finish-restore needs queue nodes that were drained and removed after the restored revision.

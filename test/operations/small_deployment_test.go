@@ -99,15 +99,6 @@ func (d *smallDeployment) ingestOnce(a *account, gateway string, request client.
 	return http.StatusOK
 }
 
-// killPartitionMembers kills count members of the first partition of the kind.
-func (d *smallDeployment) killPartitionMembers(kind string, count int) {
-	status, err := d.admin.GetClusterStatus(d.t.Context())
-	require.NoError(d.t, err)
-	index := slices.IndexFunc(status.Partitions, func(partition api.PartitionStatus) bool { return partition.Kind == kind })
-	require.GreaterOrEqual(d.t, index, 0, "no partition has the kind %s", kind)
-	d.killNodes(status.Partitions[index].Members[:count]...)
-}
-
 // mountSmallDisk gives a node that has not started a file system of sizeMiB, and returns its path. It needs root.
 func (d *smallDeployment) mountSmallDisk(name string, sizeMiB int) string {
 	if os.Geteuid() != 0 {

@@ -189,6 +189,7 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	view := c.Views.GetView()
 	statuses, err := c.readStatuses(ctx, view)
 	c.loads.update(view, statuses, positions, time.Now())
+	c.loads.clearSuspects(c.listRecoveredWriters(ctx, view, c.loads.getLoads()))
 	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
 		status, isFound := statuses[partition.ID]
 		if !isFound || partition.Kind == clusterview.PartitionClaims {

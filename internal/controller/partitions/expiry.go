@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -71,6 +72,11 @@ type expiryState struct {
 	Pending *expiry       `json:"pending,omitempty"`
 	// Ends has the last end that was read from each partition.
 	Ends endPositions `json:"ends,omitempty"`
+	// StoresAllIDs is set by the first complete tick at cluster version 3, from which on the files have the ID of every request.
+	StoresAllIDs bool `json:"stores_all_ids,omitempty"`
+	// Unavailable has the partitions for which canSkip held at the last tick, and Skipped those that an expiry may not have waited for.
+	Unavailable []uint32 `json:"unavailable,omitempty"`
+	Skipped     []uint32 `json:"skipped,omitempty"`
 	// oldestRequestAge bounds the age of the requests that gateways held before the ends of this tick were read.
 	oldestRequestAge time.Duration
 	// tickTime is the Time of this tick.
@@ -162,7 +168,7 @@ func (c *controller) storeExpiryState(ctx context.Context, state expiryState, re
 }
 
 // expireClaims performs one tick. The uptime advances only while a retry could be stored: a gateway is live, every partition
-// commits, and the queue has space.
+// commits or can be skipped, and the queue has space.
 func (c *controller) expireClaims(ctx context.Context) error {
 	state, record, err := c.loadExpiryState(ctx)
 	if err != nil {
@@ -186,6 +192,10 @@ func (c *controller) expireClaims(ctx context.Context) error {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
+	for _, id := range state.Unavailable {
+		dataEnds[id] = unknownEnd
+	}
+	state.StoresAllIDs = state.StoresAllIDs || flushErr == nil && view.GetClusterVersion() >= release.ClusterVersion3
 	c.claimsPercent, state.tickTime = claimsPercent, clock.Now().UTC().Truncate(time.Millisecond)
 	if flushErr == nil && (dataPercent < 100 || claimsPercent >= maxRetainedClaimsPercent) {
 		state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
@@ -200,11 +210,16 @@ func (c *controller) expireClaims(ctx context.Context) error {
 // lacks its previous end.
 func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View, state *expiryState) (map[uint32]queue.Backlog, error) {
 	var mutex sync.Mutex
-	backlogs, previousEnds := map[uint32]queue.Backlog{}, state.Ends
-	state.Ends = endPositions{}
+	backlogs, previousEnds, wereUnavailable := map[uint32]queue.Backlog{}, state.Ends, state.Unavailable
+	state.Ends, state.Unavailable = endPositions{}, nil
 	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition clusterview.Partition) error {
 		if partition.State == clusterview.PartitionCreating {
 			return nil
+		}
+		if slices.Contains(wereUnavailable, partition.ID) {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, unavailableFlushTimeout)
+			defer cancel()
 		}
 		backlog, err := c.Queue.FlushPartition(ctx, partition.ID, previousEnds[partition.ID])
 		hasDiverged := errors.Is(err, queue.ErrDiverged)
@@ -216,8 +231,11 @@ func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
-			state.Ends[partition.ID] = previousEnds[partition.ID]
-			return err
+			if state.Ends[partition.ID] = previousEnds[partition.ID]; hasDiverged || !state.canSkip(partition, err) {
+				return err
+			}
+			state.Unavailable = append(state.Unavailable, partition.ID)
+			return nil
 		}
 		if hasDiverged {
 			state.discardPositions(partition.ID)
@@ -233,11 +251,11 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *clusterview.Vi
 		return nil
 	}
 	committed, _, err := c.Partitions.ListPositions(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.skipUnavailablePartitions(ctx, state, committed)
 	}
-	if !state.Pending.isDue(committed) {
-		return nil
+	if err != nil || !state.Pending.isDue(committed) {
+		return err
 	}
 	// A record with a deferred claim is committed, but would be stored twice without the claim of its winner.
 	if c.claimsPercent < maxRetainedClaimsPercent {
@@ -252,7 +270,7 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *clusterview.Vi
 		}
 	}
 	if !state.Pending.Time.IsZero() { // A tick of the previous release has none, and the files of its claims have no request IDs.
-		if err := c.leadership.PutClaimHorizon(ctx, state.Pending.Time, c.DeduplicationWindow); err != nil {
+		if err := c.leadership.PutClaimHorizon(ctx, state.Pending.Time, c.DeduplicationWindow, state.Skipped...); err != nil {
 			return err
 		}
 	}

@@ -75,6 +75,16 @@ func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.S
 	t.current, t.lastUpdate = next, now
 }
 
+// clearSuspects ends the suspicion of the named writers.
+func (t *loadTracker) clearSuspects(names []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.current.suspects = maps.Clone(t.current.suspects)
+	for _, name := range names {
+		delete(t.current.suspects, name)
+	}
+}
+
 func (t *loadTracker) getLoads() loads {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -131,12 +131,13 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
 	}
 	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
+	times := result.Batch.MeasureRequestTimes(result.UntimedRows, header.ReceiptTime, request.firstAttemptTime)
 	if request.isIdempotent {
 		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(decoded, converted), decoded)
-		header.SetRequestTimes(result.Batch.MeasureRequestTimes(result.UntimedRows, header.ReceiptTime, request.firstAttemptTime))
-	} else {
-		header.RequestID = generateRequestID()
+	} else { // Its only copies are this gateway's hedges. The ID is stored, because a partition without a quorum can keep one past the window.
+		header.RequestID, times.SentTime = generateRequestID(), header.ReceiptTime
 	}
+	header.SetRequestTimes(times)
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
 	}

@@ -85,11 +85,12 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 		r := &records[index]
 		times, isIDStored := r.GetRequestTimes()
 		maxRevision := commonRevision
-		if isIDStored && horizon.MayHaveExpired(times.SentTime) {
+		isSkipped := slices.Contains(horizon.SkippedPartitions, r.location.Partition)
+		if isIDStored && (isSkipped || horizon.MayHaveExpired(times.SentTime)) {
 			maxRevision = max(maxRevision, horizon.ExpiryRevision)
 		}
 		comparesEvents := r.EventIDField != "" && commonRevision > 0
-		if r.EventIDField != "" && horizon.MayHaveExpired(r.ReceiptTime) { // A suspended gateway has held it, and a regrouped retry may be stored.
+		if r.EventIDField != "" && (isSkipped || horizon.MayHaveExpired(r.ReceiptTime)) { // A partition or a suspended gateway has held it, and a regrouped retry may be stored.
 			comparesEvents, maxRevision = true, max(maxRevision, horizon.ExpiryRevision)
 		}
 		if r.err != nil || maxRevision == 0 || !isIDStored && !comparesEvents {

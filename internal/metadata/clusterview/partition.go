@@ -58,3 +58,12 @@ type Position struct {
 	// Checksum is chained over every record in the prefix.
 	Checksum uint64
 }
+
+// PartitionTenants says whose acknowledged records a data partition has, other than those that are committed. It is specified in
+// docs/formats/metadata.md.
+type PartitionTenants struct {
+	// The records before SharedEnd can be any tenant's.
+	SharedEnd uint64 `json:"shared_end"`
+	// Ends maps the hash of each tenant that has a later one to the offset after its last.
+	Ends map[uint64]uint64 `json:"ends"`
+}

@@ -28,6 +28,8 @@ type ClaimHorizon struct {
 	Window time.Duration `json:"window"`
 	// IsInitial means that no claim of a stored request ID has expired yet. ExpiredUntil then only excludes old losses.
 	IsInitial bool `json:"initial,omitempty"`
+	// SkippedPartitions had no quorum while claims expired, so any of their records can be a copy of a request without a claim.
+	SkippedPartitions []uint32 `json:"skipped_partitions,omitempty"`
 	// ExpiryRevision follows the commits of all records whose claims have expired.
 	ExpiryRevision int64 `json:"-"`
 	// LossRevision follows the commits of all records whose claims are lost or ambiguous. It is 0 once those claims would have expired.
@@ -53,9 +55,10 @@ func (h ClaimHorizon) GetEarliestReceipt(sentTime int64) int64 {
 }
 
 // PutClaimHorizon stores the horizon of claims that are about to be trimmed.
-func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration) error {
+func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration, skippedPartitions ...uint32) error {
 	_, err := l.updateKeys(ctx, nil, func(etcdclient.ReadSet) ([]clientv3.Op, error) {
-		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, schema.EncodeValue(ClaimHorizon{ExpiredUntil: expiredUntil, Window: window}))}, nil
+		horizon := ClaimHorizon{ExpiredUntil: expiredUntil, Window: window, SkippedPartitions: skippedPartitions}
+		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, schema.EncodeValue(horizon))}, nil
 	})
 	return err
 }

@@ -123,6 +123,7 @@ func (l *Leadership) DeletePartition(ctx context.Context, partition clusterview.
 			clientv3.OpDelete(schema.FormatPartitionKey(schema.PositionPrefix, partition.ID)),
 			clientv3.OpDelete(schema.FormatPartitionKey(confirmedClaimsPrefix, partition.ID)),
 			clientv3.OpDelete(schema.FormatPartitionKey(claimedPositionPrefix, partition.ID)),
+			clientv3.OpDelete(schema.FormatPartitionKey(partitionTenantsPrefix, partition.ID)),
 			clientv3.OpDelete(formatLogGenerationPrefix(partition.ID), clientv3.WithPrefix()),
 		}, etcdclient.CheckRevision(key, current[key], partition.Revision)
 	})

@@ -33,7 +33,9 @@ func (c *Client) AppendPointer(ctx context.Context, partition uint32, tenant str
 	if err != nil {
 		return queue.AppendResult{}, fmt.Errorf("append %d bytes to partition %d: %w", len(payload), partition, err)
 	}
-	return queue.AppendResult{Offset: reply.Status.End.Offset - 1, BacklogBytes: reply.Status.BacklogBytes, NodeBytes: reply.NodeBytes}, nil
+	return queue.AppendResult{
+		Offset: reply.Status.End.Offset - 1, TrimmedOffset: reply.Status.Trimmed.Offset, BacklogBytes: reply.Status.BacklogBytes, NodeBytes: reply.NodeBytes,
+	}, nil
 }
 
 func (c *Client) appendToLeader(ctx context.Context, request wire.Request, payload []byte) (wire.Reply, error) {

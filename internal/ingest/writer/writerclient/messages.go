@@ -8,6 +8,9 @@ import (
 // CountDuplicates asks a writer how many copies it has suppressed since it started.
 var CountDuplicates = rpc.Procedure[DuplicatesRequest, DuplicatesResponse]("writer/CountDuplicates")
 
+// CheckLinks succeeds if a writer reaches the leaders of the data partitions with the given IDs, and a deduplicator of every shard.
+var CheckLinks = rpc.Procedure[[]uint32, struct{}]("writer/CheckLinks")
+
 // DuplicatesRequest selects the tenant with Incarnation, or all tenants if it is 0.
 type DuplicatesRequest struct {
 	Incarnation uint64

@@ -1,0 +1,259 @@
+package freshness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// fallbackDelay is how long a partition may be silent before the gateways are asked.
+	fallbackDelay = 500 * time.Millisecond
+	// fallbackTimeout leaves most of watermarkTimeout for the partition, if a gateway does not answer.
+	fallbackTimeout = time.Second
+)
+
+// BacklogReader is a [Sources.Queue] with which a partition without a quorum delays only the tenants that have records in it. If a
+// partition does not answer, its backlog is the last one that was read, plus what every gateway has acknowledged since. That fails if
+// one of them is down or has restarted. Once the partition drains, the result is final and is stored.
+//
+// Such a backlog omits the records that no gateway has acknowledged. They matter only as winners of claims, so the records that a
+// writer may have claimed count for every tenant.
+//
+// It is safe for concurrent use.
+type BacklogReader struct {
+	queue queue.Client
+	store TenantStore
+	views clusterview.ViewSource
+	// listTenants calls [ListAppendedTenants] on the gateway at url.
+	listTenants func(ctx context.Context, url string, request *TenantsRequest) (*TenantsResponse, error)
+
+	mutex      sync.Mutex // guards the fields below, and those of each observedPartition
+	partitions map[uint32]*observedPartition
+}
+
+// TenantStore is the part of metastore.PartitionStore that a BacklogReader uses.
+type TenantStore interface {
+	GetClaimedOffset(ctx context.Context, partition uint32) (uint64, error)
+	GetPartitionTenants(ctx context.Context, partition uint32) (*clusterview.PartitionTenants, error)
+	PutPartitionTenants(ctx context.Context, partition uint32, tenants clusterview.PartitionTenants) error
+}
+
+// NewBacklogReader returns a reader that calls the gateways through client.
+func NewBacklogReader(queueClient queue.Client, store TenantStore, views clusterview.ViewSource, client *rpc.Client) *BacklogReader {
+	listTenants := func(ctx context.Context, url string, request *TenantsRequest) (*TenantsResponse, error) {
+		return ListAppendedTenants.Call(ctx, client, url, request)
+	}
+	return &BacklogReader{queue: queueClient, store: store, views: views, listTenants: listTenants, partitions: map[uint32]*observedPartition{}}
+}
+
+type observedPartition struct {
+	// last is nil until the partition has answered.
+	last *observation
+	// isSilent is true from a call that outlasts fallbackDelay until the next answer. isCalled is true during a call.
+	isSilent, isCalled bool
+	final              *clusterview.PartitionTenants
+}
+
+// observation is an answer of a partition.
+type observation struct {
+	backlog   queue.Backlog
+	startTime time.Time
+	// view is from before the call. laterGateways has the time at which each other gateway was first seen running.
+	view          *clusterview.View
+	laterGateways map[string]time.Time
+}
+
+type backlogResult struct {
+	backlog queue.Backlog
+	err     error
+}
+
+// GetBacklog is [queue.Client.GetBacklog], of which only the End and the Tail are set if the partition does not answer.
+func (r *BacklogReader) GetBacklog(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error) {
+	r.mutex.Lock()
+	p := r.getPartitionLocked(partition)
+	wasSilent, wasCalled := p.isSilent, p.isCalled
+	p.isCalled = true
+	r.mutex.Unlock()
+
+	// The call outlives a fallback, so that the client finds a new leader. An earlier call began too early for this caller.
+	results := make(chan backlogResult, 1)
+	if !wasCalled {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), watermarkTimeout)
+			defer cancel()
+			result := r.callPartition(ctx, p, partition, committed)
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			p.isCalled = false
+			results <- result
+		}()
+		if !wasSilent {
+			select {
+			case result := <-results:
+				return result.backlog, result.err
+			case <-time.After(fallbackDelay):
+				r.mutex.Lock()
+				p.isSilent = true
+				r.mutex.Unlock()
+			}
+		}
+	}
+	backlog, fallbackErr := r.reconstructBacklog(ctx, p, partition, committed.Offset)
+	if fallbackErr == nil {
+		return backlog, nil
+	}
+	result := r.callPartition(ctx, p, partition, committed)
+	if errors.Is(result.err, queue.ErrUnavailable) {
+		result.err = fmt.Errorf("%w; its tenants are unknown: %v", result.err, fallbackErr) //nolint:errorlint // Only the partition's error is classified.
+	}
+	return result.backlog, result.err
+}
+
+func (r *BacklogReader) getPartitionLocked(id uint32) *observedPartition {
+	if r.partitions[id] == nil {
+		view := r.views.GetView()
+		maps.DeleteFunc(r.partitions, func(other uint32, _ *observedPartition) bool { return view.IsPartitionDeleted(other) })
+		r.partitions[id] = &observedPartition{}
+	}
+	return r.partitions[id]
+}
+
+func (r *BacklogReader) callPartition(ctx context.Context, p *observedPartition, id uint32, committed queue.Position) backlogResult {
+	next := &observation{startTime: time.Now(), view: r.views.GetView()}
+	var err error
+	next.backlog, err = r.queue.GetBacklog(ctx, id, committed)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		p.last, p.final = next, nil
+	}
+	p.isSilent = ctx.Err() != nil
+	return backlogResult{next.backlog, err}
+}
+
+func (r *BacklogReader) reconstructBacklog(ctx context.Context, p *observedPartition, id uint32, committedOffset uint64) (queue.Backlog, error) {
+	ctx, cancel := context.WithTimeout(ctx, fallbackTimeout)
+	defer cancel()
+	tenants, err := r.findTenants(ctx, p, id, committedOffset)
+	if err != nil {
+		return queue.Backlog{}, err
+	}
+	claimedEnd, err := r.store.GetClaimedOffset(ctx, id)
+	if err != nil {
+		return queue.Backlog{}, err
+	}
+	sharedEnd := max(tenants.SharedEnd, claimedEnd)
+	var backlog queue.Backlog
+	backlog.End.Offset = sharedEnd
+	for tenantHash, end := range tenants.Ends {
+		backlog.TenantEnds, backlog.End.Offset = append(backlog.TenantEnds, queue.TenantEnd{TenantHash: tenantHash, Offset: end}), max(backlog.End.Offset, end)
+	}
+	backlog.AttributedCount, backlog.UnreadCount = backlog.End.Offset-sharedEnd, backlog.End.Offset-claimedEnd
+	return backlog, nil
+}
+
+// findTenants covers every record of the partition that was acknowledged before the call.
+func (r *BacklogReader) findTenants(ctx context.Context, p *observedPartition, id uint32, committedOffset uint64) (*clusterview.PartitionTenants, error) {
+	view := r.views.GetView()
+	if view.GetClusterVersion() < release.ClusterVersion3 {
+		return nil, fmt.Errorf("gateways report them from cluster version %d on", release.ClusterVersion3)
+	}
+	r.mutex.Lock()
+	final, last := p.final, p.last
+	runningTimes := last.listGatewaysLocked(view)
+	r.mutex.Unlock()
+	// A restore can make the partition active again.
+	if partition, _ := view.GetPartition(id); partition.State == clusterview.PartitionDraining {
+		if final != nil {
+			return final, nil
+		}
+		if stored, err := r.store.GetPartitionTenants(ctx, id); err != nil || stored != nil {
+			r.setFinal(p, stored)
+			return stored, err
+		}
+	}
+	if last == nil {
+		return nil, errors.New("it has not answered since this catalog started")
+	}
+	tenants := &clusterview.PartitionTenants{
+		SharedEnd: max(last.backlog.Trimmed.Offset, last.backlog.End.Offset-last.backlog.AttributedCount), Ends: map[uint64]uint64{},
+	}
+	for _, end := range last.backlog.TenantEnds {
+		tenants.Ends[end.TenantHash] = end.Offset
+	}
+	responses, err := r.callGateways(ctx, view, runningTimes, &TenantsRequest{Partition: id, CommittedOffset: committedOffset})
+	if err != nil {
+		return nil, err
+	}
+	for _, response := range responses {
+		for tenantHash, end := range response.Ends {
+			tenants.Ends[tenantHash] = max(tenants.Ends[tenantHash], end)
+		}
+	}
+	if len(responses) > 0 && !slices.ContainsFunc(responses, func(response *TenantsResponse) bool { return !response.IsFinal }) &&
+		r.store.PutPartitionTenants(ctx, id, *tenants) == nil { // After a failure, the next call asks the gateways again.
+		r.setFinal(p, tenants)
+	}
+	return tenants, nil
+}
+
+func (r *BacklogReader) setFinal(p *observedPartition, tenants *clusterview.PartitionTenants) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p.final = tenants
+}
+
+// listGatewaysLocked returns each gateway that may have acknowledged a record since o, and the time since which its process must have
+// run. One without a lease counts, because it may be cut off and still accept events. o can be nil.
+func (o *observation) listGatewaysLocked(view *clusterview.View) map[string]time.Time {
+	if o == nil {
+		return nil
+	}
+	runningTimes := map[string]time.Time{}
+	for _, gateway := range o.view.ListNodes(clusterview.GatewayRole) {
+		if !gateway.IsStopped {
+			runningTimes[gateway.Name] = o.startTime
+		}
+	}
+	maps.Copy(runningTimes, o.laterGateways)
+	for _, gateway := range view.ListNodes(clusterview.GatewayRole) {
+		if _, isKnown := runningTimes[gateway.Name]; !isKnown && !gateway.IsStopped {
+			runningTimes[gateway.Name] = time.Now()
+		}
+	}
+	o.laterGateways = runningTimes
+	return runningTimes
+}
+
+func (r *BacklogReader) callGateways(ctx context.Context, view *clusterview.View, runningTimes map[string]time.Time, request *TenantsRequest) ([]*TenantsResponse, error) {
+	names := slices.Collect(maps.Keys(runningTimes))
+	responses := make([]*TenantsResponse, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, name := range names {
+		group.Go(func() (err error) {
+			gateway, _ := view.GetNode(name)
+			if !gateway.IsLive {
+				return fmt.Errorf("gateway %s is down", name)
+			}
+			if responses[index], err = r.listTenants(ctx, gateway.URL, request); err == nil && responses[index].Uptime < clock.GetMaxElapsedTime(runningTimes[name]) {
+				err = fmt.Errorf("gateway %s has restarted", name)
+			}
+			return err
+		})
+	}
+	return responses, group.Wait()
+}

@@ -1,0 +1,53 @@
+# A data partition without a quorum
+
+## Problem
+
+Other partitions went on committing, but two things waited for every partition. The [lag](ingest-lag.md) of every tenant grew, and `wait_for_ingest` got 503, so an alert on any tenant
+would have been suspended. And no claim expired, so tenants would have reached their shares, and at last the claims WAL would have refused all data.
+
+## Lag
+
+The question is which tenants have an acknowledged record in the partition. An acknowledgement involves two members and one gateway.
+
+| option | verdict |
+|---|---|
+| Exempt the tenants whose route lacks the partition | Any tenant may use any overflow partition, and routes differ between views. With six shared partitions, half of the tenants have it anyway |
+| Ask the survivor of an [exclusion](member-exclusion.md), which has every record | Exact, but only for a second death 15 to 25 s after the first. Later the partition has been replaced |
+| Register a tenant on all members before its first append, and ask the survivor | The first plan, and wrong. A survivor that was cut off does not know that the two others have excluded it and gone on. It would also make a tenant's first append wait for a dead follower |
+| Trust the survivor once the two others have no lease | They and a gateway can be cut off together, and still acknowledge |
+| **Ask every gateway** | Chosen |
+
+A gateway keeps the last offset of each tenant in each partition, at the cost of a hash, a mutex and a map write for each append. When a partition has been silent for 500 ms, a catalog adds those to the last backlog that
+it has read. Every gateway that ran then must answer, from the same process. Once a gateway sees the partition drain, it acknowledges no more records of it, so the union is final. It is stored in the metastore, and from then on gateways and
+catalogs may restart.
+
+A record that no gateway has acknowledged can still have won the claim of one that was. The claimed position bounds those, and they count for every tenant. A writer normally commits what it has claimed without the partition.
+
+What remains:
+
+- A gateway that is lost together with the two members takes the knowledge with it. No design can do without it, unless an acknowledgement waits for a fourth node.
+- A gateway without a lease may be cut off and accept events, so it counts until it is removed.
+- A new gateway that acknowledges an event before it has registered is not asked. It is not ready then.
+
+## Expiry
+
+The partition can hold a copy of a request that is stored, and whose claim would expire. That is the usual case and not a rare one: the appends that were in flight at the deaths were repeated elsewhere.
+A retry with a key is [looked up](stored-request-ids.md) when it is old. But the hedge of a request without a key or a time had a random ID, which no file had.
+
+| option | verdict |
+|---|---|
+| Expire regardless once a claims WAL is half full | Stores those hedges twice |
+| Append the claims from before the outage again at each trim | Not built. A loser that was logged just after a trim point would precede the winner's copy, so the whole range must move at once. Claims would live up to two windows, beside a third that no share counts |
+| Store the ID only in a hedge | The copy in the lost partition can be the hedge, and the stored one the first attempt |
+| **Store the ID of every request** | Chosen. It adds about 9 bytes to a request that has neither a key nor a fractional time, and nothing to the others |
+
+The horizon names the skipped partitions, so their records are looked up whatever the clocks say. A partition is skipped only if its claimed position is committed. Otherwise its winner's claim could expire between
+that record's second claim and its commit, and a retry would find neither a claim nor a file.
+
+A tick first waited 3 s for the partition. With a window of 1 s, claims then took over a minute to expire, so a partition that was skipped at the last tick gets 200 ms.
+
+`TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry` has both parts.
+
+## What still waits
+
+A forced compaction waits for every partition, and so does the [deletion of payloads](../docs/bulk-path.md#garbage-collection).

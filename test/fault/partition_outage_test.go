@@ -1,0 +1,110 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// readClaimOffsets returns the trim offset and the end offset of each claims partition.
+func (h *harness) readClaimOffsets(ctx context.Context) (trimmed, ends map[uint32]uint64, err error) {
+	status, err := h.Admin.GetClusterStatus(ctx)
+	trimmed, ends = map[uint32]uint64{}, map[uint32]uint64{}
+	for _, partition := range status.Partitions {
+		if partition.Kind == "claims" && partition.Error != "" {
+			err = errors.New(partition.Error)
+		} else if partition.Kind == "claims" {
+			trimmed[partition.ID], ends[partition.ID] = partition.EndOffset-partition.LagRecords, partition.EndOffset
+		}
+	}
+	return trimmed, ends, err
+}
+
+// countDelayedTenants counts the clients whose query with wait_for_ingest gets 503. Each other must see expectedCount events of round 1.
+func (h *harness) countDelayedTenants(clients []*client.Client, expectedCount int) int {
+	failures := make([]error, len(clients))
+	var group sync.WaitGroup
+	for index, c := range clients {
+		group.Go(func() {
+			request := api.QueryRequest{SQL: "SELECT 1 FROM logs WHERE round = 1", ReadOptions: api.ReadOptions{WaitForIngest: true}}
+			response, err := c.Query(h.t.Context(), request)
+			if failures[index] = err; err == nil {
+				assert.Len(h.t, response.Rows, expectedCount)
+			} else {
+				assert.Equal(h.t, http.StatusServiceUnavailable, client.GetStatus(err), "%v", err)
+			}
+		})
+	}
+	group.Wait()
+	return len(slices.DeleteFunc(failures, func(err error) bool { return err == nil }))
+}
+
+// Partitions lose their quorum with uncommitted requests that have no key and no time. Some have hedges in other partitions, whose claims expire.
+func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) {
+	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}, queryTimeout: "5s"})
+	added := h.addDataQueueNodes()
+	owners, err := h.driver.CreateTenants(t.Context(), "keyless", 24, map[string]any{"query_timeout": "5s"})
+	require.NoError(t, err)
+	var clients []*client.Client
+	for _, owner := range owners {
+		clients = append(clients, client.New(client.Config{URLs: h.GetGatewayURLs()[:1], Token: owner.Key, MaxAttempts: 1}))
+	}
+	quiet, active := clients[:4], clients[4:]
+	h.sendRound(clients, 0, 1)
+	h.waitUntilCommitted()
+
+	restartWriters := h.killNodes(h.listNames("writer")...)
+	sendToAll := func() {
+		var group sync.WaitGroup
+		for _, c := range active {
+			group.Go(func() {
+				_, err := c.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"round": 1}`), OmitIdempotencyKey: true})
+				assert.NoError(t, err)
+			})
+		}
+		group.Wait()
+	}
+	sendToAll()
+	heal := h.setFailpoint("queue/before-reply", "sleep:400ms", h.listNames("queue")...) // The gateway hedges.
+	sendToAll()
+	heal()
+	restartQueues := h.killNodes(added...)
+	restartWriters()
+	h.startLoad()
+	h.waitUntilEveryTenantCommits()
+	require.Zero(t, h.countDelayedTenants(quiet, 0))
+	require.Positive(t, h.countDelayedTenants(active, 2))
+
+	_, claimEnds, err := h.readClaimOffsets(t.Context())
+	require.NoError(t, err)
+	h.waitUntil("the claims of the hedges have expired", func(ctx context.Context) error {
+		trimmed, _, err := h.readClaimOffsets(ctx)
+		for id, end := range claimEnds {
+			if trimmed[id] < end {
+				err = fmt.Errorf("partition %d is trimmed to %d: expected %d", id, trimmed[id], end)
+			}
+		}
+		return err
+	})
+	restarted := slices.Concat(h.listNames("gateway"), h.listNames("catalog"), h.listNames("deduplicator"))
+	h.killNodes(restarted...)()
+	h.waitUntilRejoined(restarted...)
+	time.Sleep(2 * time.Second) // The query workers reconnect.
+	require.Zero(t, h.countDelayedTenants(quiet, 0), "after a restart of every gateway and catalog")
+
+	restartQueues()
+	h.checkPromises()
+	require.Zero(t, h.countDelayedTenants(active, 2))
+}
