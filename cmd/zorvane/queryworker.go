@@ -44,7 +44,7 @@ func (c *queryWorkerCommand) Run(ctx context.Context) error {
 	return c.runStoreClient(ctx, routing.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		m.peers.Follow(ctx)
 		w := worker.New(config, store, m.Logger, m.Metrics)
-		go tuning.ExcludeFromHeapGrowth(ctx, w.GetBlockCacheSize)
+		go tuning.ExcludeFromHeapGrowth(ctx, w.GetBufferCacheSize)
 		coordinator.Run(ctx, m.Node, w, catalogclient.NewClient(m.RPC, m.views.GetView), m.metastore.NodeStore, m.views)
 		return nil
 	})

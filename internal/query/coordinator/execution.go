@@ -100,6 +100,8 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		return response, err
 	}
 	listedCount, seed := len(listing.Files), e.window.NewSeed(e.plan, listing)
+	ctx, endScan := seed.StartScan(ctx)
+	defer func() { err = endScan(err) }()
 	if listing = new(*listing); !e.defersIndexes() {
 		if listing.Files, err = e.excludeFiles(ctx, listing.Files); err != nil {
 			return nil, err

@@ -24,13 +24,13 @@ type blockKey struct {
 	isMarker bool
 }
 
-// GetBlockCacheSize returns the bytes in the cache of decompressed blocks.
-func (w *Worker) GetBlockCacheSize() int64 { return w.blocks.Size() }
+// GetBufferCacheSize returns the bytes in the caches of byte ranges and of decompressed blocks.
+func (w *Worker) GetBufferCacheSize() int64 { return w.ranges.Size() + w.blocks.Size() }
 
 // GetBlock implements segment.BlockCache. Dashboards bypass the cache: they keep slices, so they read a block once.
 func (s *source) GetBlock(offset int64, size int) (data []byte, isAdmitted bool) {
 	query, blocks, owner := s.query, s.query.worker.blocks, &s.query.tenant
-	if s.bypassesCaches || query.isRefresh.Load() || !blocks.Accepts(int64(size)) {
+	if s.bypassesCaches || s.isSliced || query.isRefresh.Load() || !blocks.Accepts(int64(size)) {
 		return nil, false
 	}
 	key := blockKey{file: s.file.ID(), offset: offset}

@@ -28,6 +28,8 @@ type fileReader struct {
 	// location, if set, selects one copy.
 	location       string
 	bypassesCaches bool
+	// isSliced reports that the scan updates the slices of a repeated query.
+	isSliced       bool
 	bytesPerWorker int64
 	// footer is set before any other range is read.
 	footer *segment.Footer

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/overload"
+	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -66,6 +67,7 @@ type Worker struct {
 	footers                  *cache.Cache[catalogclient.FileID, *segment.Footer]
 	ranges                   *cache.Cache[rangeKey, []byte]
 	blocks                   *cache.Cache[blockKey, []byte]
+	timeFilters              *cache.Cache[rowGroupKey, *scan.TimeFilter]
 	filters                  *cache.Cache[filterKey, bloom.Filter]
 
 	held heldOutputs
@@ -111,7 +113,8 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		scanLimiter: newScanLimiter(),
 		memory:      &memoryPool{capacity: config.MemoryBytes},
 		footers:     cache.New[catalogclient.FileID, *segment.Footer](config.CacheBytes / 8),
-		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
+		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 32 * 17),
+		timeFilters: cache.New[rowGroupKey, *scan.TimeFilter](config.CacheBytes / 32),
 		blocks:      cache.New[blockKey, []byte](config.BlockCacheBytes),
 		filters:     cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
 		held:        heldOutputs{exchanges: map[ExchangeKey]*heldExchange{}},

@@ -69,6 +69,8 @@ type updateState struct {
 	// lock has an element while an update runs, and cancelUpdate then ends it.
 	lock         chan struct{}
 	cancelUpdate context.CancelFunc
+	// supersedeFirstScan is set while the window's first query holds the lock.
+	supersedeFirstScan func(start int64)
 	// stepped is closed and replaced after each step of a fill.
 	stepped     chan struct{}
 	clientCount int
@@ -98,7 +100,7 @@ type outcome struct {
 func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	s, lock := w.store, w.window.lock
 	var waiting *waiter
-	w.addClient()
+	w.addClient(request.Plan.TimeRange.Min)
 	defer func() { w.removeClient(ctx, waiting) }()
 	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
 	startUpdate := func() {
@@ -148,11 +150,13 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	}
 }
 
-func (w *Window) addClient() {
+func (w *Window) addClient(start int64) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	w.window.clientCount++
-	w.window.stopAbandonTimerLocked()
+	if w.window.stopAbandonTimerLocked(); w.window.supersedeFirstScan != nil {
+		w.window.supersedeFirstScan(start)
+	}
 }
 
 func (w *window) stopAbandonTimerLocked() {

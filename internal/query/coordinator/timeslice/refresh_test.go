@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/checkpoint"
@@ -102,7 +103,7 @@ func TestNewWorkersResumeFromACheckpoint(t *testing.T) {
 			files := x.storage.GetFiles(logs)
 			x.storage.CompactFiles(x.t, logs, files[len(files)-2:])
 			x.storage.ForgetCommits()
-		}, 60},
+		}, 170}, // The newest slice is computed again.
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithTable(t, 1, defaultConfig, func(x *testTable) {
@@ -183,6 +184,48 @@ func TestFillOutlivesItsClientAndIsDoneOnce(t *testing.T) {
 		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, time.Hour)), "the newest slices are filled first")
 		time.Sleep(40 * time.Second)
 		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, 12*time.Hour)))
+	})
+}
+
+func TestFirstQueryIsSupersededOnlyByOneWithAnotherStart(t *testing.T) {
+	for _, move := range []time.Duration{0, time.Second} {
+		runWithTable(t, 1, defaultConfig, func(x *testTable) {
+			x.commitHistory(time.Hour, 10, 100)
+			delayPackReads(x)
+			var group sync.WaitGroup
+			var scannedCounts [2]int64
+			for index, request := range []*queryclient.Request{newRequest(sumSQL, 2*time.Hour), newRequest(sumSQL, 2*time.Hour-move)} {
+				request.Query.End = new(time.Now().UnixNano())
+				group.Go(func() {
+					if response, err := x.cluster.Query(x.t.Context(), request); assert.NoError(x.t, err) {
+						assert.Equal(x.t, "[[1000,499500]]", string(response.Result.Rows))
+						scannedCounts[index] = response.Stats.Scan.RowsScanned
+					}
+				})
+				time.Sleep(500 * time.Millisecond)
+			}
+			group.Wait()
+			require.EqualValues(x.t, 1000, scannedCounts[0]+scannedCounts[1])
+			require.Equal(x.t, move == 0, scannedCounts[0] > 0)
+		})
+	}
+}
+
+func TestUnalignedStartSkipsRowGroupsThatOnlyALateEventExtends(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitEvents(1000, 55*time.Minute, time.Hour)
+		for minute := range 20 {
+			age := time.Duration(20-minute) * time.Minute
+			x.storage.CompactFiles(x.t, logs, []catalogclient.File{x.commitEvents(100, age-time.Minute, age), x.commitEvents(1, 2*time.Hour, 3*time.Hour)})
+		}
+		time.Sleep(time.Second)
+		x.fillWindow(newRequest(sumSQL, time.Hour))
+		for step := range 10 {
+			time.Sleep(10 * time.Second)
+			if scannedCount := x.countScannedRows(newRequest(sumSQL, time.Hour)); step > 0 {
+				require.Equal(x.t, 1000, scannedCount)
+			}
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package timeslice
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
@@ -22,6 +23,7 @@ type Seed struct {
 	fileBounds     plan.TimeRange
 	oldestRevision int64
 	hasFiles       bool
+	hasLock        bool
 }
 
 // NewSeed returns the seed of a scan of p over listing. w may be nil, and the result is then nil too.
@@ -32,6 +34,41 @@ func (w *Window) NewSeed(p *plan.Plan, listing *catalogclient.Listing) *Seed {
 	return &Seed{
 		window: w, plan: p, snapshot: listing.Snapshot, hasFiles: len(listing.Files) > 0,
 		fileBounds: getFileBounds(listing.Files).Intersect(p.TimeRange), oldestRevision: getOldestRevision(listing.Files),
+	}
+}
+
+// StartScan returns the context for the scan of a window's first query, and a function that returns its final error. Later queries
+// with the same start wait for that scan. One with another start needs a fill, so it makes the first restart and wait for that.
+// s may be nil.
+func (s *Seed) StartScan(ctx context.Context) (_ context.Context, endScan func(error) error) {
+	if s == nil || s.window.IsRepeated {
+		return ctx, func(err error) error { return err }
+	}
+	store, w := s.window.store, s.window.window
+	ctx, cancel := context.WithCancelCause(ctx) // It ends with its parent, since a later stage may still read the scan's groups.
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	select {
+	case w.lock <- struct{}{}:
+		s.hasLock, w.supersedeFirstScan = true, func(start int64) {
+			if start != s.plan.TimeRange.Min {
+				cancel(ErrSnapshotPassed)
+			}
+		}
+	default:
+		cancel(ErrSnapshotPassed)
+	}
+	return ctx, func(err error) error {
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		if s.hasLock {
+			w.supersedeFirstScan = nil
+			<-w.lock
+		}
+		if errors.Is(context.Cause(ctx), ErrSnapshotPassed) {
+			return ErrSnapshotPassed
+		}
+		return err
 	}
 }
 
@@ -89,7 +126,7 @@ func (s *Seed) Save(ctx context.Context, thread *worker.Thread, executor *exec.E
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if len(w.set.spans) == 0 && len(w.lock) == 0 {
+	if len(w.set.spans) == 0 && (s.hasLock || len(w.lock) == 0) {
 		store.publishLocked(w, set)
 		w.owner.noteChange(false)
 	}

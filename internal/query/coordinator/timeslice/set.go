@@ -76,6 +76,8 @@ type sliceSet struct {
 	leaves, rollups []slice
 	// fieldBounds[0] holds the times of the files that were scanned, and fieldBounds[i+1] those of the files with the plan's named field i.
 	fieldBounds map[int]plan.TimeRange
+	// alignment divides each start of the window in this process. It is 0 before the first.
+	alignment int64
 	// updatedAt is the wall time of the last update, in Unix nanoseconds.
 	updatedAt int64
 	// cutoff, unless nil, is the time of the last row that a plan with a TimeOrder needs. Its only leaf may lack older ones.

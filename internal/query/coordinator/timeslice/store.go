@@ -52,7 +52,7 @@ const CodeSnapshotPassed = "slices_advanced"
 var (
 	// ErrUnavailable means that the query needs an ordinary scan.
 	ErrUnavailable = errors.New("the query cannot be answered from slices")
-	// ErrSnapshotPassed means that the slices or the files have moved past Request.Snapshot.
+	// ErrSnapshotPassed means that the statement must start again, since the slices or the files have moved past its snapshot.
 	ErrSnapshotPassed = apierror.New(apierror.Unavailable, CodeSnapshotPassed, "the slices are newer than the statement's snapshot")
 )
 
@@ -233,7 +233,7 @@ func borrowSlices(windows []*window, p *plan.Plan, now time.Time) *sliceSet {
 	best, bestDuration := &sliceSet{}, clipToPast(p.TimeRange, now)/4
 	for _, w := range windows {
 		set, duration := w.set.clone(), int64(0)
-		if p.TimeOrder == plan.Unordered {
+		if set.alignment = 0; p.TimeOrder == plan.Unordered {
 			set.restrictRange(p.TimeRange)
 		}
 		for _, covered := range set.spans {

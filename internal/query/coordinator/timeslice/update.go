@@ -93,6 +93,7 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) {
 	set := u.set
 	set.restrictRange(u.bounds)
+	set.noteStart(u.bounds.Min)
 	files, err := u.listChanges(ctx, set.listGaps(u.bounds))
 	if err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package timeslice
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// A window gets as many leaves as fit in targetLeafBytes, within these bounds. minLeafCount gives the usual windows the
-	// buckets of their charts, and maxLeafCount gives a day its minutes.
+	// A window gets minLeafCount leaves, which gives the usual ones the buckets of their charts. If its start is aligned to narrower
+	// cells, it gets those instead, provided that they fit in targetLeafBytes and maxLeafCount: a day then has its minutes.
 	targetLeafBytes            = 1 << 20
 	minLeafCount, maxLeafCount = 100, 1500
 	// minLookahead is how far ahead of a sliding start the leaves are narrow. It exceeds the age of a checkpoint.
@@ -46,6 +47,17 @@ func getAlignedCell(time, width int64) plan.TimeRange {
 // addSaturating returns time + duration, or math.MaxInt64. duration is not negative.
 func addSaturating(time, duration int64) int64 { return min(time, math.MaxInt64-duration) + duration }
 
+// noteStart lowers s.alignment to a width that divides start, or to 1 if none does.
+func (s *sliceSet) noteStart(start int64) {
+	alignment := int64(1)
+	for _, width := range widths {
+		if start%width == 0 || start == math.MinInt64 {
+			alignment = width
+		}
+	}
+	s.alignment = min(cmp.Or(s.alignment, alignment), alignment)
+}
+
 // resolution decides the cells of one window. Narrow leaves keep the scan at a sliding start short, and wide ones keep the window small.
 type resolution struct {
 	bounds plan.TimeRange
@@ -57,13 +69,17 @@ type resolution struct {
 // chooseResolution takes the size of a leaf from set. Its leaves should fit in maxBytes.
 func chooseResolution(set *sliceSet, bounds, fileBounds plan.TimeRange, maxBytes int64) resolution {
 	leafBytes := max(sumSliceSizes(set.leaves)/int64(max(len(set.leaves), 1)), 1)
-	count := int(max(min(max(targetLeafBytes/leafBytes, minLeafCount), maxLeafCount, maxBytes/leafBytes), 4))
+	maxCount := int(max(min(maxBytes/leafBytes, max(targetLeafBytes/leafBytes, minLeafCount), maxLeafCount), 4))
 	occupied := fileBounds.Intersect(bounds)
 	if now := time.Now().UnixNano(); now > occupied.Min {
 		occupied.Max = min(occupied.Max, now) // A few events with a wrong clock would otherwise widen every cell.
 	}
 	occupied.Max = max(occupied.Max, occupied.Min)
-	return resolution{bounds: bounds, width: chooseWidth(occupied, count), leafCount: count}
+	r := resolution{bounds: bounds, leafCount: min(maxCount, minLeafCount)}
+	if r.width = chooseWidth(occupied, r.leafCount); set.alignment < r.width && set.alignment >= chooseWidth(occupied, maxCount) {
+		r.width, r.leafCount = set.alignment, maxCount
+	}
+	return r
 }
 
 // getNarrowWidth returns the width into which a cell near the start is divided.

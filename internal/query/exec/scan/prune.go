@@ -44,7 +44,7 @@ func (s *Scanner) SelectRowGroups(ctx context.Context, w *vector.Workspace, foot
 	p, rowGroups := pruner{Workspace: w, footer: footer, source: source}, footer.RowGroups
 	selected, isProbed := make([]int, 0, len(rowGroups)), false
 	for index := range rowGroups {
-		if !needed.Overlaps(GetTimeRange(&rowGroups[index])) {
+		if !s.mayHaveRows(source, index, GetTimeRange(&rowGroups[index]), needed) {
 			s.Stats.RowGroupsPrunedByTime++
 			continue
 		}

@@ -51,6 +51,11 @@ func (s *Scanner) FilterRowGroup(ctx context.Context, w *vector.Workspace, foote
 		filter = g.orderFilter(filter, isCut)
 		s.fetchFilterColumns(g, filter, isDivided)
 	})
+	if isCut && len(s.Plan.Grid) > 0 {
+		if _, isAdmitted := getTimeFilter(source, index); isAdmitted {
+			source.(TimeFilterCache).PutTimeFilter(index, newTimeFilter(f))
+		}
+	}
 	for _, predicate := range filter {
 		switch {
 		case len(f.Selection) == 0:
