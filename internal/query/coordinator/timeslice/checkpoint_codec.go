@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -18,8 +19,9 @@ import (
 
 // docs/formats/slices.md describes the format.
 const (
-	checkpointVersion = 1
-	checksumSize      = 4
+	checkpointVersion      = 1
+	checksumSize           = 4
+	compressionWindowBytes = 256 << 10
 )
 
 var errMalformedCheckpoint = errors.New("the checkpoint is malformed")
@@ -89,9 +91,15 @@ func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
 		body.Windows = append(body.Windows, stored)
 	}
 	encoded, err := cbor.Marshal(body)
-	data := slices.Concat([]byte{checkpointVersion}, encoded, make([]byte, checksumSize))
-	binary.LittleEndian.PutUint32(data[len(data)-checksumSize:], crc32c.Checksum(data[:len(data)-checksumSize]))
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
+	if err != nil {
+		return nil, err
+	}
+	data := compressor.EncodeAll(encoded, []byte{checkpointVersion})
+	return binary.LittleEndian.AppendUint32(data, crc32c.Checksum(data)), nil
 }
 
 // decodeCheckpoint returns no window if the checkpoint is intact but has another version or identity.
@@ -100,10 +108,19 @@ func decodeCheckpoint(data []byte, identity string) (windows []savedWindow, err 
 	if end < 1 || binary.LittleEndian.Uint32(data[end:]) != crc32c.Checksum(data[:end]) {
 		return nil, fmt.Errorf("%w: the checksum of its %d bytes does not match", errMalformedCheckpoint, len(data))
 	}
-	var body storedCheckpoint
 	if data[0] != checkpointVersion {
 		return nil, nil
-	} else if err := cbor.Unmarshal(data[1:end], &body); err != nil || body.Identity != identity {
+	}
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*maxCheckpointBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	var body storedCheckpoint
+	if data, err = decompressor.DecodeAll(data[1:end], nil); err == nil {
+		err = cbor.Unmarshal(data, &body)
+	}
+	if err != nil || body.Identity != identity {
 		return nil, err
 	}
 	for _, stored := range body.Windows {

@@ -1,6 +1,7 @@
 package timeslice
 
 import (
+	"context"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,7 +21,7 @@ func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_slice_bytes", Help: "Memory of the slices of repeated queries."}, func() float64 { return float64(s.GetSize()) })
 	return &metrics{
 		updates: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zorvane_query_slice_updates_total", Help: "Updates of slices, by kind (refresh, fill or division) and result (ok, restarted or failed).",
+			Name: "zorvane_query_slice_updates_total", Help: "Updates of slices, by kind (refresh, fill or division) and result (ok, cancelled or failed).",
 		}, []string{"kind", "result"}),
 		checkpoints: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_slice_checkpoints_total", Help: "Checkpoints of slices, by operation (read or write) and result (ok or failed).",
@@ -32,8 +33,8 @@ func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
 }
 
 func getResultLabel(err error) string {
-	if errors.Is(err, ErrSnapshotPassed) {
-		return "restarted"
+	if errors.Is(err, ErrSnapshotPassed) || errors.Is(err, context.Canceled) {
+		return "cancelled"
 	} else if err != nil {
 		return "failed"
 	}

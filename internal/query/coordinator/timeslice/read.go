@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"time"
 
@@ -76,7 +75,8 @@ type updateState struct {
 	clientCount int
 	// abandonTimer runs while an update has no client.
 	abandonTimer *time.Timer
-	isDividing   bool
+	// division is nil unless one is running.
+	division *division
 }
 
 func newUpdateState() updateState {
@@ -245,7 +245,10 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	}()
 	defer s.recoverPanic(&err)
 	s.mutex.Lock()
-	u := &update{Request: request, store: s, owner: shared.owner, set: shared.set, bounds: request.Plan.TimeRange, maxLeafBytes: s.getMaxLeafBytesLocked(shared), onFill: onFill}
+	u := &update{
+		Request: request, store: s, owner: shared.owner, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
+		maxLeafBytes: s.getMaxLeafBytesLocked(shared), onFill: onFill,
+	}
 	isBypassed := time.Now().Before(shared.bypassUntil)
 	s.mutex.Unlock()
 	if isBypassed {
@@ -316,73 +319,4 @@ func (s *Store) recoverPanic(err *error) {
 		s.Logger.Error("update of slices panicked", "panic", value, "stack", string(debug.Stack()))
 		*err = fmt.Errorf("%w: %v", ErrUnavailable, value)
 	}
-}
-
-// startDivision replaces a wide cell by narrow ones before the start of the window cuts it, which would make a refresh scan it.
-// finished is the complete update of the window.
-func (w *Window) startDivision(ctx context.Context, finished *update) {
-	if finished.Plan.TimeOrder != plan.Unordered || finished.bounds.Min == math.MinInt64 {
-		return
-	}
-	cell, exists := findSeedToDivide(finished.set, finished.bounds)
-	if !exists && w.hasMoved {
-		cell, exists = finished.resolution.findCellToDivide(finished.set)
-	}
-	s, shared := w.store, w.window
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !exists || shared.isDividing || shared.element == nil {
-		return
-	}
-	shared.isDividing = true
-	u := &update{
-		Request: finished.Request, store: s, owner: shared.owner, set: &sliceSet{}, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
-		width: cell.Width, isFill: true,
-	}
-	u.Snapshot = 0
-	go func() {
-		s.metrics.recordUpdate("division", w.divideCell(context.WithoutCancel(ctx), u))
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		shared.isDividing = false
-	}()
-}
-
-// findSeedToDivide returns the span of a first query's slice if the window ends near the present, and so is likely to slide.
-func findSeedToDivide(set *sliceSet, bounds plan.TimeRange) (cell plan.GridSpan, exists bool) {
-	now := time.Now()
-	if len(set.leaves) == 0 || addSaturating(bounds.Max, clipToPast(bounds, now)/8) < now.UnixNano() {
-		return cell, false
-	}
-	cell = set.spans[set.findSpan(set.leaves[0].Bounds.Min)].GridSpan
-	return cell, cell.Width == 0
-}
-
-// divideCell runs u without the window's lock, so that refreshes continue. The next of them advances the new leaves.
-func (w *Window) divideCell(ctx context.Context, u *update) (err error) {
-	s, shared := w.store, w.window
-	defer s.recoverPanic(&err)
-	for isComplete := false; !isComplete; {
-		if isComplete, err = u.runStep(ctx); err != nil {
-			return w.classifyError(ctx, err)
-		}
-		s.mutex.Lock()
-		isUsed := shared.element != nil && time.Since(shared.usedAt) < bypassDuration
-		s.mutex.Unlock()
-		if u.set.computeSize() > s.capacity/windowSizeDivisor {
-			s.bypass(shared)
-			return ErrUnavailable
-		} else if !isUsed {
-			return context.Canceled
-		}
-	}
-	shared.lock <- struct{}{}
-	defer func() { <-shared.lock }()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	set := shared.set.clone()
-	set.replaceRange(u.bounds, u.set)
-	s.publishLocked(shared, set)
-	shared.owner.noteChange(u.width == 0)
-	return nil
 }

@@ -44,6 +44,10 @@ const (
 	bypassDuration = 10 * time.Minute
 	// maxFillSteps bounds the steps of one tenant's fills that scan at once.
 	maxFillSteps = 8
+	// maxDivisionCount bounds the divisions of one tenant that run or wait.
+	maxDivisionCount = 64
+	// A window is idle once it has not been used for idleAge, which exceeds a refresh interval of five minutes.
+	idleAge = 330 * time.Second
 )
 
 // CodeSnapshotPassed is the code of ErrSnapshotPassed.
@@ -104,6 +108,7 @@ type tenantWindows struct {
 	byUse, waiters list.List
 	// abandonedCount is the number of running updates whose client has left.
 	abandonedCount int
+	divisionCount  int
 	checkpointState
 }
 
@@ -288,8 +293,8 @@ func (s *Store) publishLocked(w *window, set *sliceSet) bool {
 
 // selectVictimLocked prefers windows that had one query, so that a tenant's searches do not displace its dashboards.
 func (s *Store) selectVictimLocked() *window {
-	// idleAge exceeds a refresh interval of five minutes, and maxSearchCount bounds the time under the mutex.
-	const idleAge, maxSearchCount = 330 * time.Second, 1024
+	// maxSearchCount bounds the time under the mutex.
+	const maxSearchCount = 1024
 	var largest *tenantWindows
 	var oldest *window
 	for _, t := range s.tenants {

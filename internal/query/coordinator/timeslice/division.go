@@ -1,0 +1,114 @@
+package timeslice
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+)
+
+// division replaces a wide cell by narrow ones before the start of the window cuts it, which would make a refresh scan it.
+// It runs without the window's lock, so refreshes continue meanwhile. The next of them advances the new leaves.
+type division struct {
+	bounds plan.TimeRange
+	// set has the steps so far.
+	set    *sliceSet
+	cancel context.CancelFunc
+}
+
+// startDivision starts the next division that is due, unless one is running. finished is the complete update of the window.
+func (w *Window) startDivision(ctx context.Context, finished *update) {
+	if finished.Plan.TimeOrder != plan.Unordered || finished.bounds.Min == math.MinInt64 {
+		return
+	}
+	cell, exists := findSeedToDivide(finished.set, finished.bounds)
+	if !exists && w.hasMoved {
+		cell, exists = finished.resolution.findCellToDivide(finished.set)
+	}
+	s, shared := w.store, w.window
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !exists || shared.division != nil || shared.element == nil || shared.owner.divisionCount >= maxDivisionCount {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	started := &division{bounds: cell.TimeRange, set: &sliceSet{alignment: finished.set.alignment}, cancel: cancel}
+	shared.division = started
+	shared.owner.divisionCount++
+	u := &update{
+		Request: finished.Request, store: s, owner: shared.owner, set: started.set, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
+		width: cell.Width, isFill: true,
+	}
+	u.Snapshot = 0
+	go func() {
+		defer cancel()
+		s.metrics.recordUpdate("division", w.runDivision(ctx, started, u))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if shared.owner.divisionCount--; shared.division == started {
+			shared.division = nil
+		}
+	}()
+}
+
+// findSeedToDivide returns the span of a first query's slice if the window ends near the present, and so is likely to slide.
+func findSeedToDivide(set *sliceSet, bounds plan.TimeRange) (cell plan.GridSpan, exists bool) {
+	now := time.Now()
+	if len(set.leaves) == 0 || addSaturating(bounds.Max, clipToPast(bounds, now)/8) < now.UnixNano() {
+		return cell, false
+	}
+	cell = set.spans[set.findSpan(set.leaves[0].Bounds.Min)].GridSpan
+	return cell, cell.Width == 0
+}
+
+func (w *Window) runDivision(ctx context.Context, running *division, u *update) (err error) {
+	s, shared := w.store, w.window
+	defer s.recoverPanic(&err)
+	for isComplete := false; !isComplete; {
+		if isComplete, err = u.runStep(ctx); err != nil {
+			return w.classifyError(ctx, err)
+		}
+		s.mutex.Lock()
+		isUsed := shared.element != nil && time.Since(shared.usedAt) < idleAge
+		running.set = u.set
+		s.mutex.Unlock()
+		if u.set.computeSize() > s.capacity/windowSizeDivisor {
+			s.bypass(shared)
+			return ErrUnavailable
+		} else if !isUsed && !isComplete {
+			return context.Canceled
+		}
+	}
+	select {
+	case shared.lock <- struct{}{}:
+		defer func() { <-shared.lock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if shared.division == running {
+		s.publishLocked(shared, running.applyTo(shared.set))
+		shared.owner.noteChange(u.width == 0)
+	}
+	return nil
+}
+
+func (d *division) applyTo(set *sliceSet) *sliceSet {
+	set = set.clone()
+	set.replaceRange(d.bounds, d.set)
+	return set
+}
+
+// takeOverDivisionLocked returns the set from which an update with the given start begins. If that start has reached the cell of a
+// running division, the update continues its work.
+func (w *window) takeOverDivisionLocked(start int64) *sliceSet {
+	running := w.division
+	if running == nil || start <= running.bounds.Min {
+		return w.set
+	}
+	running.cancel()
+	w.division = nil
+	return running.applyTo(w.set)
+}
