@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
@@ -69,12 +70,11 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 		_, exists := slices.BinarySearch(packs, object)
 		return exists
 	}
-	var missing []string
 	var manifests []packmeta.Entry
-	addedRevisions := map[string]int64{}
+	unlisted := map[string]packmeta.Entry{}
 	for entry := range scan.ScannedEntries {
 		if !isListed(entry.Object) {
-			missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
+			unlisted[entry.Object] = entry
 		} else if entry.Tier == packmeta.TierManifest {
 			manifests = append(manifests, entry)
 		}
@@ -88,11 +88,12 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	for _, unsealed := range incomplete {
 		for _, entry := range unsealed.entries {
 			if !isListed(entry.Object) {
-				missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
+				unlisted[entry.Object] = entry
 			}
 		}
 	}
-	if missing, err = findLostObjects(ctx, f.Store, packmeta.PackObjectPrefix, missing); len(missing) == 0 {
+	missing, err := findLostObjects(ctx, f.Store, packmeta.PackObjectPrefix, slices.Sorted(maps.Keys(unlisted)))
+	if len(missing) == 0 {
 		return err
 	}
 	isOwner := false
@@ -106,7 +107,10 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
 		found.hasLostCommits, found.incompleteManifests = true, incomplete
 		for _, object := range missing {
-			found.deletedPacks = append(found.deletedPacks, packmeta.ReplacedObject{Object: object, AddedRevision: addedRevisions[object]})
+			found.deletedPacks = append(found.deletedPacks, packmeta.ReplacedObject{Object: object, AddedRevision: unlisted[object].Revision})
+			if unlisted[object].Tier == packmeta.TierManifest {
+				found.collectedManifests = append(found.collectedManifests, unlisted[object])
+			}
 		}
 	}
 	return nil

@@ -209,10 +209,8 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardC
 			return err
 		}
 	}
-	for _, unsealed := range found.incompleteManifests {
-		if err := f.Metastore.Recovery.UnsealRestoredEntries(ctx, unsealed.manifest, unsealed.entries); err != nil {
-			return err
-		}
+	if err := f.unsealAffectedManifests(ctx, found); err != nil {
+		return err
 	}
 	return f.Metastore.Recovery.DeleteRestoredEntries(ctx, found.deletedPacks)
 }

@@ -17,6 +17,8 @@ const lostCommitsProblem = "the restored metadata lacks commits whose records th
 
 // inspection is the result of comparing a restored metastore with the cluster. Making one changes nothing.
 type inspection struct {
+	// revision is the last one of the lost store that the restored one has.
+	revision int64
 	problems []string
 	// hasLostCommits is true if a problem shows that the lost store was ahead of the restored one.
 	hasLostCommits bool
@@ -31,8 +33,9 @@ type inspection struct {
 	replicasByNode map[string][]queue.Replica
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
 	deletedPacks []packmeta.ReplacedObject
-	// incompleteManifests name some of deletedPacks.
+	// incompleteManifests name some of deletedPacks, and collectedManifests are among those.
 	incompleteManifests []unsealedManifest
+	collectedManifests  []packmeta.Entry
 	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
 	unrecordedLosses []clusterview.Loss
 }
@@ -68,7 +71,7 @@ func (i *inspection) addLostCommits(format string, arguments ...any) {
 
 // inspectCluster compares the store of view, whose restore begins the history own, with the bucket and the queue.
 func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, own history) (*inspection, error) {
-	found := &inspection{}
+	found := &inspection{revision: view.Restore.Revision}
 	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
 	}

@@ -156,6 +156,18 @@ func decodeSection(summary *packmeta.Segment, section packmeta.Section, data []b
 	return packs, nil
 }
 
+// appendRecord adds the segments of one section's pack to its element of entries, and returns that too. indexes maps objects to elements.
+func appendRecord(entries []packmeta.Entry, indexes map[string]int, pack *packmeta.Pack) ([]packmeta.Entry, *packmeta.Entry) {
+	index, exists := indexes[pack.Object]
+	if exists {
+		entries[index].Segments = append(entries[index].Segments, pack.Segments...)
+	} else {
+		index, indexes[pack.Object] = len(entries), len(entries)
+		entries = append(entries, packmeta.Entry{Pack: pack, Revision: pack.OriginalRevision})
+	}
+	return entries, &entries[index]
+}
+
 // Decode returns the entries of manifest in revision order. data is the whole object. Each file has the state of its section.
 func Decode(manifest packmeta.Entry, data []byte) ([]packmeta.Entry, error) {
 	entries, indexes := make([]packmeta.Entry, 0, manifest.Manifest.PackCount), make(map[string]int, manifest.Manifest.PackCount)
@@ -165,14 +177,8 @@ func Decode(manifest packmeta.Entry, data []byte) ([]packmeta.Entry, error) {
 			return nil, err
 		}
 		for _, pack := range packs {
-			index, exists := indexes[pack.Object]
-			if exists {
-				entries[index].Segments = append(entries[index].Segments, pack.Segments...)
-			} else {
-				index, indexes[pack.Object] = len(entries), len(entries)
-				entries = append(entries, packmeta.Entry{Pack: pack, Revision: pack.OriginalRevision})
-			}
-			if entry := &entries[index]; manifest.SoftDeleted.Contains(item) {
+			var entry *packmeta.Entry
+			if entries, entry = appendRecord(entries, indexes, pack); manifest.SoftDeleted.Contains(item) {
 				for file := len(entry.Segments) - len(pack.Segments); file < len(entry.Segments); file++ {
 					entry.Removed.Add(file)
 					entry.SoftDeleted.Add(file)
