@@ -122,30 +122,20 @@ func (s *Scrubber) scrubObjects(ctx context.Context) (unreadable []string, err e
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	var totalBytes int64
-	for entry := range references.Entries(packmeta.TierWriter+1, packmeta.TierFinal) {
-		names = append(names, entry.Object)
-		totalBytes += entry.Size * int64(len(entry.Locations))
-	}
 	backupPacks, err := listBackupPacks(ctx, s.Store)
 	if err != nil {
 		return nil, err
 	}
-	for name, pack := range backupPacks {
-		if pack.Size > 0 {
-			names, totalBytes = append(names, name), totalBytes+pack.Size*int64(len(pack.Locations))
-		}
+	objects := listScrubbedObjects(references, backupPacks)
+	objectCount, totalBytes := 0, int64(0)
+	for _, size := range objects {
+		objectCount, totalBytes = objectCount+1, totalBytes+size
 	}
-	if len(names)+len(wasCorrupt) == 0 {
+	if objectCount+len(wasCorrupt) == 0 {
 		return nil, nil
 	}
-	slices.Sort(names)
-	names = slices.Compact(names) // A pack may have been replaced between the two listings.
-	first, _ := slices.BinarySearch(names, string(cursor.Value)+"\x00")
 	due := slices.Clone(wasCorrupt)
-	for index := range (len(names) + scrubRoundCount - 1) / scrubRoundCount {
-		name := names[(first+index)%len(names)]
+	for _, name := range selectNextNames(objects, string(cursor.Value), (objectCount+scrubRoundCount-1)/scrubRoundCount) {
 		if cursor.Value = []byte(name); !slices.Contains(wasCorrupt, name) {
 			due = append(due, name)
 		}
