@@ -71,8 +71,8 @@ def time_query(specification):
           f"{row_count / 1e6:.0f}M rows, {row_count / 1e6 / worker_seconds:.1f}M per CPU-s, {json.dumps(reply.get('error') or reply['rows'][0])[:int(os.environ.get('WIDTH', 60))]}", flush=True)
 
 
-# The linked files must be neither scrubbed nor listed.
-environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_BACKUP_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h"}
+# The linked files must be neither scrubbed, listed nor indexed.
+environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_BACKUP_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h", "ZORVANE_TOKEN_INDEX": "false"}
 flags = ["--data-dir", data_directory, "--query-workers", os.environ.get("WORKERS", "2"), *os.environ.get("DEV_FLAGS", "").split()]
 cluster = subprocess.Popen([binary, "dev", *flags], env=environment, stdout=open(f"{data_directory}.log", "w"), stderr=subprocess.STDOUT)
 try:

@@ -16,7 +16,7 @@ import (
 
 type commands struct {
 	LoadLogs    loadLogsCommand    `cmd:"" help:"Add the corpus of the incident queries to a tenant, as compacted files."`
-	LoadFiles   loadFilesCommand   `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
+	LoadFiles   loadFilesCommand   `cmd:"" help:"Add generated files to a table of a tenant. No catalog may be running."`
 	LinkObjects linkObjectsCommand `cmd:"" help:"Create the hard links of --links on one object store."`
 	LoadMonth   loadMonthCommand   `cmd:"" help:"Add the entries of 30 days, or more, at full scale, with small files. No catalog may be running."`
 	LoadIDs     loadIDsCommand     `cmd:"" name:"load-ids" help:"Add files with distinct IDs to a tenant's logs. No catalog may be running."`

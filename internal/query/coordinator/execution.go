@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
@@ -141,6 +142,9 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		err = e.findExcludedFields(ctx)
 	}
 	if err != nil {
+		if apierror.HasCode(err, queryclient.CodeMemoryLimit) {
+			seed.Bypass() // Its slices would need more still, so a repetition is refused sooner without them.
+		}
 		return nil, err
 	}
 	e.scanProgress.finishSkippedFiles()

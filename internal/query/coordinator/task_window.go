@@ -7,8 +7,12 @@ import (
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
-// windowDivisor is the factor by which a shortage of memory reduces the number of running tasks.
-const windowDivisor = 3
+const (
+	// windowDivisor is the factor by which a shortage of memory reduces the number of running tasks.
+	windowDivisor = 3
+	// maxByteWindowFactor bounds, in seconds of the tenant's read rate, the burst of a scan whose later files cost more than its first.
+	maxByteWindowFactor = 8
+)
 
 func isMemoryError(err error) bool {
 	return apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)
@@ -24,6 +28,14 @@ type taskWindow struct {
 	reductionCount int
 	// failed holds the tasks that wait for another attempt. To the schedule, they are still running.
 	failed []*scheduledTask
+
+	// readWindow is the first byteWindow of the schedule. The finished scans have read readBytes of their finishedBytes.
+	readWindow, finishedBytes, readBytes int64
+	hasProbes                            bool
+}
+
+func newTaskWindow(schedule *schedule) *taskWindow {
+	return &taskWindow{schedule: schedule, size: maxTasks, readWindow: schedule.byteWindow}
 }
 
 type windowedTask struct {
@@ -48,9 +60,14 @@ func (w *taskWindow) startTask(neededRange plan.TimeRange) (task windowedTask, e
 	return task, true
 }
 
-func (w *taskWindow) finishTask(task windowedTask, deferredFiles []int) {
+func (w *taskWindow) finishTask(task windowedTask, result *worker.Result) {
 	w.runningCount--
-	w.schedule.finishTask(task.scheduledTask, deferredFiles...)
+	w.schedule.finishTask(task.scheduledTask, result.DeferredFiles...)
+	// The schedule counts a file as read whole. A scan of a few columns reads a fraction, and needs more files in progress to fill a large shard.
+	if w.hasProbes = w.hasProbes || task.isProbe; !w.hasProbes && w.schedule.order == plan.Unordered {
+		w.finishedBytes, w.readBytes = w.finishedBytes+task.byteCount, w.readBytes+result.Stats.Scan.BytesRead
+		w.schedule.byteWindow = w.readWindow * min(max(w.finishedBytes/max(w.readBytes, 1), 1), maxByteWindowFactor)
+	}
 	// A window of one stays, since its tasks scan few row groups at once, and their success says nothing about others.
 	if w.size > 1 && task.reductionCount == w.reductionCount {
 		w.size = min(w.size+1, maxTasks)

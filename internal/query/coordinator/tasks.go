@@ -41,7 +41,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	defer cancel()
 	loads := e.tenant.loads.openAccount(schedule.workerNames)
 	defer loads.close()
-	outcomes, window := make(chan *scanOutcome, 1), taskWindow{schedule: schedule, size: maxTasks}
+	outcomes, window := make(chan *scanOutcome, 1), newTaskWindow(schedule)
 	totalBytes := max(schedule.bytesPerWorker*int64(len(schedule.workerNames)), 1)
 	for {
 		neededRange := e.executor.GetNeededRange()
@@ -78,7 +78,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 		case <-partialTimer:
 		case outcome := <-outcomes:
 			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
-			if err := e.finishScan(ctx, &window, outcome); err != nil {
+			if err := e.finishScan(ctx, window, outcome); err != nil {
 				return err
 			}
 		}
@@ -101,7 +101,7 @@ func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome 
 		e.tenant.loads.markBusy()
 	}
 	e.scanProgress.finishFiles(outcome.task.files, result.DeferredFiles, result.Stats)
-	window.finishTask(outcome.task, result.DeferredFiles)
+	window.finishTask(outcome.task, result)
 	err := e.mergeResult(ctx, &outcome.taskOutcome)
 	if e.query.GetScanBudget().Release(result.ComputeSize()); err != nil {
 		return err

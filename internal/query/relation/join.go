@@ -2,6 +2,7 @@ package relation
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -10,7 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// hashEntryBytes is the size of an entry of a map[uint64]int32, with its share of empty slots.
+// hashEntryBytes is the size of an entry of a map to row numbers, with its share of empty slots.
 const hashEntryBytes = 40
 
 // maxJoinGrowth bounds the rows of a large join, as a multiple of those of its inputs.
@@ -33,13 +34,14 @@ func (b *builder) hashKeys(keys [][]value.Value, row int32) (hash uint64) {
 func (b *builder) joinTables(input *plan.Input, left, right Table) Table {
 	columns := slices.Concat(left.Columns, right.Columns)
 	leftKeys, rightKeys := b.evaluateColumns(left, input.LeftKeys), b.evaluateColumns(Table{Columns: columns, RowCount: right.RowCount}, input.RightKeys)
-	// firstRows and nextRows chain the rows of right with one hash. They hold row numbers plus 1, so 0 ends a chain.
-	abortOnError(b.reserve(int64(right.RowCount) * hashEntryBytes))
-	firstRows, nextRows, isMatched := map[uint64]int32{}, allocate[int32](b, right.RowCount), allocate[bool](b, right.RowCount)
+	// firstRows and nextRows chain the rows of right in one bucket. They hold row numbers plus 1, so 0 ends a chain.
+	mask := uint64(1)<<bits.Len(uint(right.RowCount)) - 1
+	firstRows, nextRows := allocate[int32](b, int(mask+1)), allocate[int32](b, right.RowCount)
+	hashes, isMatched := allocate[uint64](b, right.RowCount), allocate[bool](b, right.RowCount)
 	for row := int32(right.RowCount) - 1; row >= 0; row-- {
 		if !slices.ContainsFunc(rightKeys, func(key []value.Value) bool { return key[row].Kind == value.Null }) {
 			hash := b.hashKeys(rightKeys, row)
-			nextRows[row], firstRows[hash] = firstRows[hash], row+1
+			hashes[row], nextRows[row], firstRows[hash&mask] = hash, firstRows[hash&mask], row+1
 		}
 	}
 	isMatch := func(leftRow, rightRow int32) bool {
@@ -61,9 +63,9 @@ func (b *builder) joinTables(input *plan.Input, left, right Table) Table {
 		leftRows, rightRows = appendRow(b, leftRows, leftRow), appendRow(b, rightRows, rightRow)
 	}
 	for row := range int32(left.RowCount) {
-		pairCount := len(leftRows)
-		for other := firstRows[b.hashKeys(leftKeys, row)] - 1; other != noRow; other = nextRows[other] - 1 {
-			if isMatch(row, other) {
+		pairCount, hash := len(leftRows), b.hashKeys(leftKeys, row)
+		for other := firstRows[hash&mask] - 1; other != noRow; other = nextRows[other] - 1 {
+			if b.meter.Charge(5); hashes[other] == hash && isMatch(row, other) {
 				addPair(row, other)
 				isMatched[other] = true
 			}
