@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -49,6 +50,16 @@ func TestOneOversizedBatchIsDecodedAtATime(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendSharedAttributes(t, gateway, key, 1500, 1000).status)
 	slot.Release()
 	require.Equal(t, http.StatusOK, sendSharedAttributes(t, gateway, key, 9000, 1000).status)
+}
+
+func TestRequestMemoryBoundsTheFlattenedSize(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	var content []byte
+	for index := range 400_000 {
+		content = fmt.Appendf(content, "{\"%d\":1}\n", index)
+	}
+	c.gateways[0].ingest(t, c.createTenant("acme", nil), content).requireError(t, http.StatusRequestEntityTooLarge, "--request-memory-mib 256")
 }
 
 func TestLargeDecodeIsAcceptedWhileAnotherTenantHoldsItsMemoryShare(t *testing.T) {

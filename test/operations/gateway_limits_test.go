@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 func buildRepeatedEvents(eventCount int) client.IngestRequest {
@@ -60,8 +59,7 @@ func TestRestartedGatewayKeepsDebt(t *testing.T) {
 }
 
 // Four small OTLP requests flatten to 28 million values each. The gateway must grow by under twice --request-memory-mib.
-// The control gives each request 100 records.
-func TestKnownBugDecodingExceedsRequestMemory(t *testing.T) {
+func TestDecodingStaysWithinRequestMemory(t *testing.T) {
 	const requestMemoryMiB = 256
 	d := startSmallDeployment(t, nil, map[string]string{"REQUEST_MEMORY_MIB": fmt.Sprint(requestMemoryMiB)})
 	a := d.createAccount("acme")
@@ -77,7 +75,7 @@ func TestKnownBugDecodingExceedsRequestMemory(t *testing.T) {
 		attributes = append(attributes, fmt.Sprintf(`{"key": "%d", "value": {"stringValue": "x"}}`, index))
 	}
 	body := fmt.Appendf(nil, `{"resourceLogs": [{"resource": {"attributes": [%s]}, "scopeLogs": [{"logRecords": [{}%s]}]}]}`,
-		strings.Join(attributes, ","), strings.Repeat(",{}", selectByTrigger(28_000, 100)-1))
+		strings.Join(attributes, ","), strings.Repeat(",{}", 28_000-1))
 	initialMiB, statuses := readPeakRSSMiB(), make([]int, 4)
 	var group sync.WaitGroup
 	for index := range statuses {
@@ -87,5 +85,8 @@ func TestKnownBugDecodingExceedsRequestMemory(t *testing.T) {
 	}
 	group.Wait()
 	growthMiB := readPeakRSSMiB() - initialMiB
-	knownbugs.ReportResult(t, growthMiB > 2*requestMemoryMiB, "bodies of %d bytes got %v, and raised the gateway's peak RSS by %d MiB", len(body), statuses, growthMiB)
+	t.Logf("bodies of %d bytes got %v, and raised the gateway's peak RSS by %d MiB", len(body), statuses, growthMiB)
+	require.Less(t, growthMiB, uint64(2*requestMemoryMiB))
+	require.Contains(t, statuses, http.StatusOK)
+	require.Subset(t, []int{http.StatusOK, http.StatusTooManyRequests}, statuses)
 }

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
@@ -41,7 +43,7 @@ import (
 // Config holds the flags of ingest.
 type Config struct {
 	DecodeSlots        int     `name:"decode-slots" help:"Requests that are decoded at once (default: GOMAXPROCS). Use fewer if other processes share the machine."`
-	RequestMemoryMiB   int64   `name:"request-memory-mib" default:"1024" help:"Memory for ingest requests in flight. One tenant gets at most half."`
+	RequestMemoryMiB   int64   `name:"request-memory-mib" default:"1024" help:"Memory for the bodies of ingest requests in flight. One tenant gets at most half. Decoding large bodies takes up to as much again."`
 	SharedRateMiB      float64 `name:"shared-rate-mib" default:"8" help:"Decoded MiB/s that one tenant may send to shared partitions. The rest goes to overflow partitions."`
 	OverflowRateMiB    float64 `name:"overflow-rate-mib" default:"64" help:"Decoded MiB/s that a tenant sends to one overflow partition before it uses another."`
 	OverflowBacklogMiB int64   `name:"overflow-backlog-mib" default:"16384" help:"Use of a queue node's disk above which heavy tenants are held to their fair shares of that amount. Keep it below half of the queue's --max-data-bytes."`
@@ -96,6 +98,8 @@ type Resources struct {
 	LargeDecodeSlots *fairqueue.Scheduler
 	// OversizedDecodeSlot replaces a large decode slot for a body that flattens past batch.MaxTypicalBytes.
 	OversizedDecodeSlot *fairqueue.Scheduler
+	// DecodeMemory is as large as Memory, and separate from it, so that waiting bodies cannot keep a large one from being decoded.
+	DecodeMemory *semaphore.Weighted
 }
 
 // API serves the ingest endpoints of one gateway.
@@ -137,6 +141,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		Refusals:            newRefusalPacers(slotCount, a.MaxConnections),
 		LargeDecodeSlots:    fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
 		OversizedDecodeSlot: fairqueue.NewScheduler(1),
+		DecodeMemory:        semaphore.NewWeighted(config.RequestMemoryMiB << 20),
 	}
 	if err := a.Quotas.OpenFile(filepath.Join(n.DataDirectory, "quota-buckets")); err != nil {
 		n.Logger.Warn("cannot load the saved quota buckets; they start full", "error", err)

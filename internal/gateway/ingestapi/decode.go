@@ -46,8 +46,14 @@ func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []by
 		}
 	}
 	record, err := a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, batch.MaxTypicalBytes)
-	if errors.Is(err, errBodyTooLarge) && request.decodedBytes > 0 { // The batch is past its limit, and the body is not.
-		return a.decodeLargeBody(ctx, request, wire, request.oversizedDecodeJob, batch.MaxBytes)
+	if !errors.Is(err, errBodyTooLarge) || request.decodedBytes == 0 {
+		return record, err
+	}
+	// The batch is past its limit, and the body is not.
+	maxBatchBytes := a.config.getMaxBatchBytes()
+	if record, err = a.decodeLargeBody(ctx, request, wire, request.oversizedDecodeJob, maxBatchBytes); errors.Is(err, errBodyTooLarge) && maxBatchBytes < batch.MaxBytes {
+		return nil, apierror.New(apierror.TooLarge, protocol.CodeTooLarge,
+			"the flattened events exceed the limit of %d bytes that --request-memory-mib %d allows; split the request", maxBatchBytes, a.config.RequestMemoryMiB)
 	}
 	return record, err
 }
@@ -63,6 +69,11 @@ func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire 
 		return nil, context.Cause(waitCtx)
 	}
 	defer slot.Release()
+	memoryBytes := estimateDecodeMemory(maxBatchBytes)
+	if a.DecodeMemory.Acquire(waitCtx, memoryBytes) != nil {
+		return nil, context.Cause(waitCtx)
+	}
+	defer a.DecodeMemory.Release(memoryBytes)
 	if err := a.admitBody(ctx, request, wire); err != nil {
 		return nil, err
 	}
@@ -105,7 +116,10 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 		return nil, errBodyTooLarge
 	}
 	request.decodedBytes = len(decoded)
-	return a.encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes, Yield: request.yield})
+	return a.encodeRecord(request, decoded, protocol.Options{
+		Table: request.format.table, ReceiptTime: clock.Now(), Yield: request.yield,
+		MaxBatchBytes: maxBatchBytes, IsLastAttempt: maxBatchBytes > batch.MaxTypicalBytes,
+	})
 }
 
 func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {

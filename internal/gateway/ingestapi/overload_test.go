@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
@@ -23,7 +24,7 @@ func TestLargeDecodePausesWhileAnotherTenantWaitsForASlot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const holdTime = 100 * time.Millisecond
-		a := &API{Resources: Resources{Overload: newIngestLimiter(1, 1<<30), Memory: body.NewBudget(1 << 30)}}
+		a := &API{Resources: Resources{DecodeMemory: semaphore.NewWeighted(minRequestMemoryMiB << 20), Overload: newIngestLimiter(1, 1<<30), Memory: body.NewBudget(1 << 30)}}
 		format, err := nativeProtocol{}.parseHeaders(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/ingest/logs", nil))
 		require.NoError(t, err)
 		request := &ingestRequest{state: &tenantState{}, tenantSettings: &tenantSettings{

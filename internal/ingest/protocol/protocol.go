@@ -42,6 +42,8 @@ type Options struct {
 	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
 	// batch, which can be a thousand times that of the body.
 	MaxBatchBytes int
+	// IsLastAttempt means that the caller will not repeat the decode with a higher MaxBatchBytes.
+	IsLastAttempt bool
 	// Yield, unless nil, is called at intervals during the decode, and may block.
 	Yield func()
 
