@@ -9,7 +9,9 @@ import (
 const (
 	// minGoodputPercentage of the peak is a gate up to twice the peak, and targetGoodputPercentage a target.
 	minGoodputPercentage, targetGoodputPercentage = 85, 95
-	maxRecoverySeconds                            = 10
+	// minFourfoldGoodputPercentage is the gate at four times the peak, where minGoodputPercentage is the target.
+	minFourfoldGoodputPercentage = 65
+	maxRecoverySeconds           = 10
 )
 
 // computeFairShare returns the most that any tenant gets in a max-min fair division of capacity among demands.

@@ -165,11 +165,14 @@ func (s *scenarioRun) buildReport(ctx context.Context, observed *observations) *
 		under, over := s.splitByFairShare(1)
 		small := addGroup("under share", under).Noisy
 		addGroup("over share", over)
-		report.Checks = []Check{s.checkGoodput(minGoodputPercentage), newMaxCheck("under share: ingest p99, ms", small.Ingest.P99, promisedIngest)}
-		for index := range report.Checks {
-			report.Checks[index].IsGate = s.Scenario == "overload-2x"
+		goodputGate, goodputTarget := float64(minGoodputPercentage), float64(targetGoodputPercentage)
+		if s.Scenario == "overload-4x" {
+			goodputGate, goodputTarget = minFourfoldGoodputPercentage, minGoodputPercentage
 		}
-		report.Checks = append(report.Checks, s.checkGoodput(targetGoodputPercentage), s.checkRecovery())
+		report.Checks = []Check{
+			s.checkGoodput(goodputGate).markAsGate(), newMaxCheck("under share: ingest p99, ms", small.Ingest.P99, promisedIngest).markAsGate(),
+			s.checkGoodput(goodputTarget), s.checkRecovery(),
+		}
 	default:
 		calm := addGroup("all", s.population).Calm
 		report.Checks = []Check{newMaxCheck("ingest p99 of the calm blocks, ms", calm.Ingest.P99, promisedIngest).markAsGate(), s.checkRecovery()}
