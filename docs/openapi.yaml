@@ -201,7 +201,7 @@ paths:
         - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}}
         - {name: min_snapshot, in: query, schema: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}}
         - {name: wait_for_ingest, in: query, schema: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}}
-        - {name: no_cache, in: query, schema: {type: boolean, description: Bypass the result cache.}}
+        - {name: no_cache, in: query, schema: {type: boolean, description: Reuse no slice of an earlier query.}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TraceResponse"}}}}
         "429": {$ref: "#/components/responses/Throttled"}
@@ -741,7 +741,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
-        no_cache: {type: boolean, description: Bypass the result cache.}
+        no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
         annotate: {type: boolean, description: Return annotations.}
@@ -773,7 +773,7 @@ components:
         throttled_ms: {type: number, description: The wait for query_read_bytes_per_second.}
         cpu_ms: {type: number, description: The CPU time of scans and merges on all workers.}
         files_scanned: {type: integer, format: int64}
-        files_cached: {type: integer, format: int64}
+        files_cached: {type: integer, format: int64, description: The slices of earlier queries that were reused.}
         object_reads: {type: integer, format: int64}
     QueryStatus:
       type: object
@@ -843,7 +843,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
-        no_cache: {type: boolean, description: Bypass the result cache.}
+        no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldsResponse:
       type: object
@@ -871,7 +871,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
-        no_cache: {type: boolean, description: Bypass the result cache.}
+        no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldValuesResponse:
       type: object
@@ -922,7 +922,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
-        no_cache: {type: boolean, description: Bypass the result cache.}
+        no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         newest_first: {type: boolean}
         limit: {type: integer, format: int64, minimum: 0, description: Maximum number of events. 0 exports all.}

@@ -21,7 +21,7 @@ type queryWorkerCommand struct {
 	Objects        objstore.Flags `embed:""`
 	CPUSlots       int            `name:"cpu-slots" help:"Goroutines that compute at once (default: GOMAXPROCS - 1, which leaves a processor for the network)."`
 	QueryMemoryMiB int64          `name:"query-memory-mib" default:"4096" help:"Memory of all running queries."`
-	CacheMiB       int64          `name:"cache-mib" default:"1024" help:"Size of the footer, byte range and result caches together. 0 turns them off."`
+	CacheMiB       int64          `name:"cache-mib" default:"1024" help:"Size of the caches of file contents, and of the slices of repeated queries, which get a quarter. 0 turns them off."`
 	BlockCacheMiB  int64          `name:"block-cache-mib" default:"1024" help:"Size of the cache of decompressed blocks, which serves further searches of the same events. 0 turns it off."`
 }
 

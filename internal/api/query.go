@@ -21,7 +21,7 @@ type ReadOptions struct {
 	MinSnapshot int64 `json:"min_snapshot,omitempty"`
 	// WaitForIngest waits for a snapshot that has every event that was acknowledged before the read began.
 	WaitForIngest bool `json:"wait_for_ingest,omitempty"`
-	// NoCache bypasses the result cache.
+	// NoCache scans the whole range, in place of reusing the slices of earlier queries.
 	NoCache bool `json:"no_cache,omitempty"`
 	// NoReadCache bypasses the footer and byte range caches, to measure a cold query.
 	NoReadCache bool `json:"no_read_cache,omitempty"`
@@ -71,7 +71,7 @@ type QueryStats struct {
 	BytesRead   int64   `json:"bytes_read"`
 	ElapsedMS   float64 `json:"elapsed_ms"`
 	QueryTimes
-	// FilesScanned counts the files that were opened, and FilesCached those answered from the result cache.
+	// FilesScanned counts the files that were opened, and FilesCached the slices of earlier queries that were reused.
 	FilesScanned int64 `json:"files_scanned"`
 	FilesCached  int64 `json:"files_cached"`
 	// ObjectReads counts range reads from the object store.

@@ -23,7 +23,7 @@ type QueryCommand struct {
 	Format        string            `env:"-" short:"o" default:"table" enum:"table,json,ndjson,csv" help:"Output: table, json, ndjson or csv."`
 	AllowStale    bool              `env:"-" help:"Accept an older snapshot while the metastore has no quorum."`
 	WaitForIngest bool              `env:"-" help:"Wait until every event that was acknowledged so far is visible."`
-	NoCache       bool              `env:"-" help:"Bypass the result cache."`
+	NoCache       bool              `env:"-" help:"Scan the whole range, and reuse no earlier result."`
 	Param         map[string]string `env:"-" mapsep:"none" placeholder:"NAME=VALUE" help:"Value of $$NAME in the statement. A JSON string, number, boolean or null is that value, and any other text is a string."`
 	Progress      *bool             `env:"-" negatable:"" help:"Show progress and partial results on standard error (default on a terminal)."`
 	Stats         bool              `env:"-" help:"Print the query's statistics to standard error (default on a terminal)."`
@@ -76,7 +76,7 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 	if c.Stats || isTerminal(streams.Output) {
 		streams.printNotice("%s in %.1f ms (snapshot %d; scanned %s and %s; %s cached; CPU %.1f ms, queued %.1f ms, throttled %.1f ms; ID %s)",
 			formatCount(int64(len(response.Rows)), "row"), stats.ElapsedMS, stats.Snapshot, formatCount(stats.RowsScanned, "row"),
-			humanize.IBytes(uint64(stats.BytesRead)), formatCount(stats.FilesCached, "file"), stats.CPUMS, stats.QueuedMS, stats.ThrottledMS, stats.ID)
+			humanize.IBytes(uint64(stats.BytesRead)), formatCount(stats.FilesCached, "slice"), stats.CPUMS, stats.QueuedMS, stats.ThrottledMS, stats.ID)
 	}
 	return err
 }

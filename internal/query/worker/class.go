@@ -8,7 +8,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-// A query is interactive while it is a short refresh or prefetch, and otherwise elastic. Each class of a tenant is a flow of its own
+// A query is interactive while it is a short refresh, and otherwise elastic. Each class of a tenant is a flow of its own
 // in the worker's fair queues, so scans use up neither the share nor the credit of dashboards.
 const (
 	// interactiveWeightFactor multiplies the weight of an interactive flow. Beside 200 scanning tenants it has a quarter of a worker.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -184,6 +185,34 @@ func TestFillOutlivesItsClientAndIsDoneOnce(t *testing.T) {
 		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, time.Hour)), "the newest slices are filled first")
 		time.Sleep(40 * time.Second)
 		require.Zero(x.t, x.countScannedRows(newRequest(sumSQL, 12*time.Hour)))
+	})
+}
+
+func TestPartialResultsOfAFillAreExactForTheirRange(t *testing.T) {
+	timeslice.SetFirstStepRowCount(t, 100)
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(10*time.Hour, 10, 100)
+		x.checkQuery(newRequest(sumSQL, 9*time.Hour))
+		time.Sleep(time.Minute)
+		delayPackReads(x)
+		partials := make(chan *queryclient.PartialResult, 100)
+		request := newRequest(sumSQL, 9*time.Hour)
+		request.NoReadCache, request.AcceptsPartials = true, true
+		request.OnProgress = func(_ api.QueryStatus, partial *queryclient.PartialResult) {
+			if partial != nil {
+				partials <- partial
+			}
+		}
+		x.storage.AddFile(logs, x.commitEvents(1, 0, 0)) // A new epoch drops the first result.
+		_, err := x.cluster.Query(x.t.Context(), request)
+		require.NoError(x.t, err)
+		require.Greater(x.t, len(partials), 1)
+		for previousStart := time.Now().UnixNano(); len(partials) > 0; {
+			partial, covered := <-partials, newRequest(sumSQL, 0)
+			require.LessOrEqual(x.t, partial.Covered.Min, previousStart)
+			previousStart, covered.Query.Start, covered.NoCache = partial.Covered.Min, &partial.Covered.Min, true
+			require.Equal(x.t, string(x.checkQuery(covered).Result.Rows), string(partial.Result.Rows))
+		}
 	})
 }
 

@@ -336,8 +336,14 @@ func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 			totalWeight += t.getWeight()
 		}
 	}
-	if share := float64(s.capacity) * w.owner.getWeight() / totalWeight; float64(w.owner.size) > share {
-		return min(maxBytes, int64(share/4))
+	var repeatedBytes, repeatedCount int64
+	for element := w.owner.byUse.Front(); element != nil; element = element.Next() {
+		if other := element.Value.(*window); other.isRepeated && time.Since(other.usedAt) < idleAge {
+			repeatedBytes, repeatedCount = repeatedBytes+other.size, repeatedCount+1
+		}
+	}
+	if share := int64(float64(s.capacity) * w.owner.getWeight() / max(totalWeight, w.owner.getWeight())); repeatedBytes > share {
+		return min(maxBytes, share/repeatedCount/2)
 	}
 	return maxBytes
 }
