@@ -62,6 +62,9 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if err != nil {
 		return err
 	}
+	if found.hasCurrentEntries && isMostlySealed(scan) && f.canReadEveryObject(ctx, scan) {
+		return nil
+	}
 	packs, err := listObjectNames(ctx, f.Store, packmeta.PackObjectPrefix)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ func (e *Enforcer) ReportLateExpiry(context.Context) error {
 		if rowCount, revision := e.countLateRows(actual, credited); rowCount > 0 {
 			delay := actual.Log.FindCommit(revision, actual.Now).ClusterTime.Sub(credited.Log.FindCommit(revision, actual.Now).ClusterTime)
 			problems = append(problems, api.NewProblem("retention_behind", api.SeverityWarning,
-				"%d or more events are past their retention by the controller's wall clock, which is %[2]v further than the time for which a catalog has run: "+
+				"%d events are past their retention by the controller's wall clock, which is %[2]v further than the time for which a catalog has run: "+
 					"if that was downtime and the clock is right, run `zorvane metastore-admin credit-downtime %[2]v`", rowCount, delay.Round(time.Second)))
 		}
 	}
