@@ -106,6 +106,7 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 		}
 		return &syncResponse{IsLogged: s.BackupInterval > 0}, s.syncAtInterval(ctx, request.Interval)
 	})
+	markRemovalProcedure.Handle(n.Mux, s.putRemovalMarker)
 	return s
 }
 

@@ -122,12 +122,18 @@ func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32)
 func (l *Leadership) AbandonClaims(ctx context.Context, partition clusterview.Partition) error {
 	key := formatClaimFenceKey(partition.ClaimShard)
 	_, err := l.updateKeys(ctx, []string{key}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
-		if current[key] != nil {
-			if fence, err := schema.DecodeValue[uint32](current[key]); err != nil || fence >= partition.ID {
-				return nil, err
-			}
-		}
-		return current.PlanPut(key, schema.EncodeValue(partition.ID)), nil
+		return planClaimFence(current, partition)
 	})
 	return err
+}
+
+// planClaimFence REQUIRES: current has the key of the shard's fence.
+func planClaimFence(current etcdclient.ReadSet, partition clusterview.Partition) ([]clientv3.Op, error) {
+	key := formatClaimFenceKey(partition.ClaimShard)
+	if current[key] != nil {
+		if fence, err := schema.DecodeValue[uint32](current[key]); err != nil || fence >= partition.ID {
+			return nil, err
+		}
+	}
+	return current.PlanPut(key, schema.EncodeValue(partition.ID)), nil
 }

@@ -117,17 +117,21 @@ func (l *Leadership) DeletePartition(ctx context.Context, partition clusterview.
 		if current[key] == nil {
 			return nil, nil
 		}
-		return []clientv3.Op{
-			clientv3.OpDelete(key),
-			clientv3.OpDelete(schema.FormatPartitionKey(schema.OwnerEpochPrefix, partition.ID)),
-			clientv3.OpDelete(schema.FormatPartitionKey(schema.PositionPrefix, partition.ID)),
-			clientv3.OpDelete(schema.FormatPartitionKey(confirmedClaimsPrefix, partition.ID)),
-			clientv3.OpDelete(schema.FormatPartitionKey(claimedPositionPrefix, partition.ID)),
-			clientv3.OpDelete(schema.FormatPartitionKey(partitionTenantsPrefix, partition.ID)),
-			clientv3.OpDelete(formatLogGenerationPrefix(partition.ID), clientv3.WithPrefix()),
-		}, etcdclient.CheckRevision(key, current[key], partition.Revision)
+		return buildPartitionDeletes(partition.ID), etcdclient.CheckRevision(key, current[key], partition.Revision)
 	})
 	return err
+}
+
+func buildPartitionDeletes(id uint32) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpDelete(schema.FormatPartitionKey(schema.PartitionPrefix, id)),
+		clientv3.OpDelete(schema.FormatPartitionKey(schema.OwnerEpochPrefix, id)),
+		clientv3.OpDelete(schema.FormatPartitionKey(schema.PositionPrefix, id)),
+		clientv3.OpDelete(schema.FormatPartitionKey(confirmedClaimsPrefix, id)),
+		clientv3.OpDelete(schema.FormatPartitionKey(claimedPositionPrefix, id)),
+		clientv3.OpDelete(schema.FormatPartitionKey(partitionTenantsPrefix, id)),
+		clientv3.OpDelete(formatLogGenerationPrefix(id), clientv3.WithPrefix()),
+	}
 }
 
 // ReservePartition reserves an active overflow partition for owner. Any node may call it. It returns ErrConflict if the
