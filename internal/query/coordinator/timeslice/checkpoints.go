@@ -27,7 +27,7 @@ const (
 	checkpointTimeout = 10 * time.Second
 	// firstDirectoryTimeout is how long the queries of a new worker wait for its first listing.
 	firstDirectoryTimeout = 2 * time.Second
-	// maxCheckpointBytes bounds the windows of one checkpoint.
+	// maxCheckpointBytes bounds the windows of one checkpoint, and the stored bytes that a worker reads at once.
 	maxCheckpointBytes = 64 << 20
 	// maxConcurrentWrites bounds the checkpoints that a worker encodes and uploads at once.
 	maxConcurrentWrites = 4
@@ -157,28 +157,36 @@ func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant) (
 		names = append(names, object.Name)
 	}
 	for _, object := range groups[owner.Ref()] {
-		if object.Size > 2*maxCheckpointBytes {
-			continue
-		}
-		data := make([]byte, object.Size)
-		// The first read takes the fastest copy, and the others each one in turn.
-		for index := -1; index < len(object.Locations); index++ {
-			var readErr error
-			if index < 0 {
-				readErr = s.Objects.ReadInto(ctx, object.Object, 0, data)
-			} else {
-				readErr = s.Objects.ReadCopyInto(ctx, object.Locations[index], object.Name, 0, data)
-			}
-			if readErr == nil {
-				windows, readErr = decodeCheckpoint(data, formatIdentity(s.EngineVersion, owner))
-			}
-			if readErr == nil {
-				return windows, names, nil
-			}
-			err = fmt.Errorf("checkpoint %s: %w", object.Name, readErr)
+		if windows, err = s.readCheckpoint(ctx, owner, object); err == nil {
+			break
 		}
 	}
-	return nil, names, err
+	return windows, names, err
+}
+
+// readCheckpoint reads the fastest copy and, if that is corrupt, each in turn.
+func (s *Store) readCheckpoint(ctx context.Context, owner tenant.Tenant, object checkpoint.Object) (windows []savedWindow, err error) {
+	if object.Size > maxCheckpointBytes {
+		return nil, fmt.Errorf("checkpoint %s has %d bytes: the limit is %d", object.Name, object.Size, maxCheckpointBytes)
+	} else if err := s.readBytes.Acquire(ctx, object.Size); err != nil {
+		return nil, err
+	}
+	defer s.readBytes.Release(object.Size)
+	data := make([]byte, object.Size)
+	for _, location := range append([]string{""}, object.Locations...) {
+		if location == "" {
+			err = s.Objects.ReadInto(ctx, object.Object, 0, data)
+		} else {
+			err = s.Objects.ReadCopyInto(ctx, location, object.Name, 0, data)
+		}
+		if err == nil {
+			windows, err = decodeCheckpoint(data, formatIdentity(s.EngineVersion, owner))
+		}
+		if err == nil {
+			return windows, nil
+		}
+	}
+	return nil, fmt.Errorf("checkpoint %s: %w", object.Name, err)
 }
 
 // writeCheckpoints writes those that are due, and drops the windows and the tenants that are no longer used.

@@ -232,3 +232,19 @@ func TestConcurrentRefreshesEachReadOneSnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestCompactionBetweenTheListingsOfTwoGapsLosesNoEvent(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(6*time.Hour, 6, 100)
+		newPastRequest := func(window, lag time.Duration) *queryclient.Request {
+			return panel{sql: panelStatements[0], window: window, bucket: 1, lag: lag}.newRequest(0)
+		}
+		x.fillWindow(newPastRequest(2*time.Hour, 2*time.Hour))
+		compact := sync.OnceFunc(func() { x.storage.Compact(x.t, logs) })
+		x.storage.AfterList = func(context.Context) error {
+			compact()
+			return nil
+		}
+		require.Positive(x.t, x.checkQuery(newPastRequest(6*time.Hour, 0)).Stats.FilesCached)
+	})
+}

@@ -88,6 +88,8 @@ type Store struct {
 	Dependencies
 	capacity int64
 	metrics  *metrics
+	// readBytes holds the size of each checkpoint that is being read.
+	readBytes *semaphore.Weighted
 	// isDirectoryListed is closed once the first listing of the checkpoints has ended.
 	isDirectoryListed chan struct{}
 
@@ -132,7 +134,7 @@ type window struct {
 // NewStore returns a store of capacity bytes. With a capacity of zero, it opens no window.
 func NewStore(capacity int64, dependencies Dependencies) *Store {
 	s := &Store{Dependencies: dependencies, capacity: capacity, tenants: map[tenant.Ref]*tenantWindows{}, isDirectoryListed: make(chan struct{})}
-	s.metrics = newMetrics(s, dependencies.Metrics)
+	s.metrics, s.readBytes = newMetrics(s, dependencies.Metrics), semaphore.NewWeighted(maxCheckpointBytes)
 	return s
 }
 
