@@ -795,6 +795,8 @@ components:
             files_total: {type: integer, format: int64}
             rows_done: {type: integer, format: int64}
             rows_total: {type: integer, format: int64}
+            merges_done: {type: integer, format: int64}
+            merges_total: {type: integer, format: int64, description: The tasks so far that merge or join large groups after their files are done.}
             rows_scanned: {type: integer, format: int64}
             bytes_read: {type: integer, format: int64}
         error: {$ref: "#/components/schemas/Error/properties/error"}

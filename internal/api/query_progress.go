@@ -22,6 +22,9 @@ type QueryProgress struct {
 	FilesTotal int64 `json:"files_total"`
 	RowsDone   int64 `json:"rows_done"`
 	RowsTotal  int64 `json:"rows_total"`
+	// MergesDone and MergesTotal count the tasks that merge or join large groups after their files are done.
+	MergesDone  int64 `json:"merges_done"`
+	MergesTotal int64 `json:"merges_total"`
 	// RowsScanned and BytesRead are as in QueryStats.
 	RowsScanned int64 `json:"rows_scanned"`
 	BytesRead   int64 `json:"bytes_read"`

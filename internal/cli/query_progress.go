@@ -70,6 +70,9 @@ func describeProgress(status api.QueryStatus) string {
 		text += fmt.Sprintf(", %d%% of %s (%s of %s; read %s)", 100*progress.RowsDone/progress.RowsTotal, formatCount(progress.RowsTotal, "event"),
 			humanize.Comma(progress.FilesDone), formatCount(progress.FilesTotal, "file"), humanize.IBytes(uint64(progress.BytesRead)))
 	}
+	if progress.MergesDone < progress.MergesTotal {
+		text += fmt.Sprintf(", %d of %d merges", progress.MergesDone, progress.MergesTotal)
+	}
 	if status.ThrottledMS >= 100 {
 		text += fmt.Sprintf(", throttled for %.1f s", status.ThrottledMS/1000)
 	}

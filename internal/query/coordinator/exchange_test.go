@@ -118,6 +118,14 @@ func (p *faultPlan) beginCall(kind string, node routing.Node, exchange worker.Ex
 	return losesReply
 }
 
+// takeMemoryFault reports true once, since a task that fails again alone ends its query.
+func (p *faultPlan) takeMemoryFault() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.counts["no memory"]++
+	return p.counts["no memory"] == 1
+}
+
 func dropReply(losesReply bool, result *worker.Result, err error) (*worker.Result, error) {
 	if losesReply {
 		return nil, errUnreachable
@@ -133,6 +141,9 @@ func (p faultyPeers) SendTask(ctx context.Context, node routing.Node, request *w
 
 func (p faultyPeers) SendMerge(ctx context.Context, node routing.Node, request *worker.MergeRequest) (*worker.Result, error) {
 	losesReply := p.beginCall(fmt.Sprint("merge ", request.Step), node, request.Sources[0].Fetch.Exchange)
+	if losesReply && p.takeMemoryFault() {
+		return nil, apierror.New(apierror.Throttled, worker.CodeMemoryExhausted, "the test exhausted the memory")
+	}
 	result, err := p.Peers.SendMerge(ctx, node, request)
 	return dropReply(losesReply, result, err)
 }
@@ -178,7 +189,7 @@ func TestPartitionedAnswersEqualThoseOfOneNodeUnderFaults(t *testing.T) {
 			faults.mutex.Unlock()
 		}
 	})
-	for _, name := range []string{"kill", "freeze", "pause", "restart", "lost reply", "fetch"} {
+	for _, name := range []string{"kill", "freeze", "pause", "restart", "lost reply", "no memory", "fetch"} {
 		require.Positive(t, counts[name], name)
 	}
 	for _, step := range []worker.MergeStep{worker.CompactGroups, worker.DrainSets, worker.DrainRows, worker.ReadInput} {

@@ -80,11 +80,13 @@ func (r *mergeRound) dividePartitions() (tasks []mergeTask) {
 	return tasks
 }
 
-// runTasks runs tasks, as many at once as fit in half of the memory that the outputs leave on their workers.
+// runTasks runs tasks, as many at once as fit in half of the memory that the outputs leave on their workers. After one has run out
+// of memory all the same, each worker gets one at a time.
 func (r *mergeRound) runTasks(ctx context.Context, tasks []mergeTask, consume func(*taskOutcome) error) error {
 	type mergeOutcome struct {
 		taskOutcome
-		task mergeTask
+		task    mergeTask
+		isAlone bool
 	}
 	e := r.execution
 	var running sync.WaitGroup
@@ -93,26 +95,38 @@ func (r *mergeRound) runTasks(ctx context.Context, tasks []mergeTask, consume fu
 	defer cancel()
 	outcomes, totalBytes := make(chan *mergeOutcome, len(tasks)), r.sumSizes(allPartitions)
 	window, usedBytes := (e.query.GetMemoryLimit()-totalBytes/int64(e.healthyCount))/2, make([]int64, e.healthyCount)
+	var isSequential bool
 	var isMerged [aggregate.PartitionCount]bool
-	for remainingCount := len(tasks); remainingCount > 0; remainingCount-- {
+	// A compaction interrupts a scan, whose files show the progress.
+	progress := e.progress
+	if r.step == worker.CompactGroups {
+		progress = nil
+	}
+	progress.addMerges(0, len(tasks))
+	for remainingCount := len(tasks); remainingCount > 0; {
 		tasks = slices.DeleteFunc(tasks, func(task mergeTask) bool {
-			if used := usedBytes[task.workerIndex]; used > 0 && used+task.estimateMemory() > window {
+			if used := usedBytes[task.workerIndex]; used > 0 && (isSequential || used+task.estimateMemory() > window) {
 				return false
 			}
 			usedBytes[task.workerIndex] += task.estimateMemory()
-			request := r.newRequest(task, totalBytes)
+			request, outcome := r.newRequest(task, totalBytes), &mergeOutcome{task: task, isAlone: isSequential}
 			running.Go(func() {
-				outcome := &mergeOutcome{task: task}
 				outcome.err = e.runMerge(ctx, task.workerIndex, request, &outcome.taskOutcome)
 				outcomes <- outcome
 			})
 			return true
 		})
 		outcome := <-outcomes
-		if outcome.err != nil {
+		usedBytes[outcome.task.workerIndex] -= outcome.task.estimateMemory()
+		if isMemoryError(outcome.err) && !outcome.isAlone {
+			e.abandonOutcome(ctx, &outcome.taskOutcome)
+			tasks, isSequential = append(tasks, outcome.task), true
+			continue
+		} else if outcome.err != nil {
 			return outcome.err
 		}
-		usedBytes[outcome.task.workerIndex] -= outcome.task.estimateMemory()
+		remainingCount--
+		progress.addMerges(1, 0)
 		for partition := outcome.task.partitions.First; partition < outcome.task.partitions.End; partition++ {
 			isMerged[partition] = true
 		}

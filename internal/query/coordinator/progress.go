@@ -122,6 +122,14 @@ func (p *queryProgress) finishCounts(fileCount, rowCount int64, stats queryresul
 	})
 }
 
+// addMerges counts merge tasks that have finished, and those that were planned.
+func (p *queryProgress) addMerges(doneCount, plannedCount int) {
+	p.update(func() {
+		p.counts.MergesDone += int64(doneCount)
+		p.counts.MergesTotal += int64(plannedCount)
+	})
+}
+
 // isPartialDue reports whether the client asked for partial results, and the last one is old enough.
 func (p *queryProgress) isPartialDue() (isDue bool) {
 	p.update(func() { isDue = p.acceptsPartials && !time.Now().Before(p.nextPartialAt) })

@@ -87,11 +87,8 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 
 func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome *scanOutcome) error {
 	if isMemoryError(outcome.err) && !outcome.task.isAlone {
-		if outcome.result != nil { // The coordinator had no room for it.
-			e.exchange.releaseOutputs(ctx, outcome.listOutputs())
-		}
+		e.abandonOutcome(ctx, &outcome.taskOutcome)
 		window.retryTask(outcome.task)
-		e.coordinator.metrics.memoryRetries.Inc()
 		return nil
 	} else if outcome.err != nil {
 		return outcome.err
@@ -107,6 +104,13 @@ func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome 
 		return err
 	}
 	return e.exchange.limitGrowth(ctx)
+}
+
+// abandonOutcome prepares another attempt of a task that ran out of memory. It has a result if only the coordinator had no room for that.
+func (e *execution) abandonOutcome(ctx context.Context, outcome *taskOutcome) {
+	if e.coordinator.metrics.memoryRetries.Inc(); outcome.result != nil {
+		e.exchange.releaseOutputs(ctx, outcome.listOutputs())
+	}
 }
 
 // runScan runs a task that scans files. After a nil error, the result is charged to the query's scan budget.

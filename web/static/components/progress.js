@@ -16,6 +16,8 @@ function describeUpdate(update) {
   if (state === 'queued') return `Waiting behind other queries for ${formatDuration(elapsed_ms)}.`;
   const share = `${Math.floor(100 * getFraction(update))}% of ${formatQuantity(progress.rows_total, 'event')}`;
   const parts = [progress.rows_total > 0 ? `Searched ${share} in ${formatDuration(elapsed_ms)}.` : 'The query has started.'];
+  if (progress.merges_done < progress.merges_total)
+    parts.push(`Merged ${progress.merges_done} of ${progress.merges_total} parts.`);
   if (throttled_ms >= 1000) parts.push(`The tenant's read limit has delayed it for ${formatDuration(throttled_ms)}.`);
   if (result?.covered?.start)
     parts.push(`The result so far has all events since ${formatTime(Date.parse(result.covered.start))}.`);

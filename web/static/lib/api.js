@@ -11,7 +11,8 @@ import { getCredential } from './session.js';
 /** The answer over the files that are done. It has all events within covered.
  * @typedef {{columns: string[], rows: Value[][], annotations?: Annotation[], covered?: TimeBounds}} PartialResult */
 /** A line of a streamed reply, other than the last.
- * @typedef {{state: string, elapsed_ms: number, throttled_ms: number, progress: {rows_done: number, rows_total: number},
+ * @typedef {{state: string, elapsed_ms: number, throttled_ms: number, progress: {rows_done: number, rows_total: number,
+ *   merges_done: number, merges_total: number},
  *   result?: PartialResult}} QueryUpdate */
 /** @typedef {TimeBounds & {table: string, search?: string}} EventFilter */
 /** @typedef {{name: string, kind: string, count: number}} Field */

@@ -319,12 +319,13 @@ func (t *StateTable) merge(w *vector.Workspace, in *codec.Decoder, piece []byte)
 }
 
 // drain calls visit for all groups, as keyTable.visitGroups does. A group's state is complete, and valid only during the call.
-// A table with keys is empty afterwards.
+// The table of a set is empty afterwards.
 func (t *StateTable) drain(w *vector.Workspace, visit func(keys []*vector.Vector, groups []uint32)) {
 	if t.spilled.partitions == nil {
 		t.extendAccumulators(t.keys.getGroupCount())
-		t.keys.visitGroups(&w.StepArena, visit)
-		t.reset()
+		if t.keys.visitGroups(&w.StepArena, visit); t.Number > 0 {
+			t.reset()
+		}
 		return
 	}
 	t.spillLiveGroups(w, &t.spilled)
