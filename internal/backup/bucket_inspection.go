@@ -62,7 +62,9 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	if err != nil {
 		return err
 	}
-	if found.hasCurrentEntries && isMostlySealed(scan) && f.canReadEveryObject(ctx, scan) {
+	// The lost store deleted no object of these entries unless its log has continued, so one check serves both inspections.
+	if found.hasCurrentEntries && isMostlySealed(scan) && (f.hasReadEveryObject || f.canReadEveryObject(ctx, scan)) {
+		found.hasReadEveryObject = true
 		return nil
 	}
 	packs, err := listObjectNames(ctx, f.Store, packmeta.PackObjectPrefix)

@@ -58,6 +58,9 @@ type Finisher struct {
 	ReadLastEnds func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error)
 	// Sleep is retry.Sleep.
 	Sleep func(context.Context, time.Duration) bool
+
+	// hasReadEveryObject is that of the previous inspection of this call.
+	hasReadEveryObject bool
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has problems and
@@ -146,6 +149,7 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 		if err != nil {
 			return nil, err
 		}
+		f.hasReadEveryObject = found.hasReadEveryObject
 		return found, found.checkProblems(isLossAccepted)
 	}
 	found, err := inspect()
