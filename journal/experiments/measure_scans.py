@@ -68,7 +68,7 @@ def time_query(specification):
     elapsed, worker_seconds, store_seconds = time.time() - start, sum_cpu_seconds("query-worker") - worker_seconds, sum_cpu_seconds("object-store") - store_seconds
     row_count = reply.get("stats", {}).get("rows_scanned", 0)
     print(f"{tenant} {name:9.9} {elapsed:6.2f} s, CPU {worker_seconds:6.1f} s = {worker_seconds / elapsed:4.1f} cores, store {store_seconds:4.1f} s, "
-          f"{row_count / 1e6:.0f}M rows, {row_count / 1e6 / worker_seconds:.1f}M per CPU-s, {json.dumps(reply.get('error') or reply['rows'][0])[:int(os.environ.get('WIDTH', 60))]}", flush=True)
+          f"{row_count / 1e6:.0f}M rows, {row_count / 1e6 / max(worker_seconds, 0.01):.1f}M per CPU-s, {json.dumps(reply.get('error') or reply['rows'][0])[:int(os.environ.get('WIDTH', 60))]}", flush=True)
 
 
 # The linked files must be neither scrubbed, listed nor indexed.
@@ -88,6 +88,7 @@ try:
             for catalog in list_nodes("catalog"):
                 os.kill(catalog["pid"], 9)
     else:
+        time.sleep(3)  # until every worker is in every view
         for argument in sys.argv[4:]:
             time_query(argument)
 finally:
