@@ -12,6 +12,9 @@ ran against mocks and MinIO, and prices are recalled list prices.
 | A renewal of credentials that hangs or fails | It blocked or failed every request | No request waits while the old keys are valid |
 | The scrub | 1.5 GB/s, about $170,000 a month through a NAT gateway, and it could repair nothing | Off by default |
 
+With MinIO on loopback and four shared cores, a cluster under load listed and deleted 40,000 orphans within 26 s of its start (one run). The split listing gained nothing
+there, 2.1 s against 1.5 s, because that server is bound by CPU and not by round trips.
+
 ## Choices
 
 - **`DeleteObjects` was not built.** It would need a second path for services without it, and does not help with versions, where the listing of each name is the cost.

@@ -94,7 +94,7 @@ func (v *verifier) locateCopies(ctx context.Context, packs map[string]packmeta.R
 	}
 	locationsByObject = make(map[string][]string, len(packs))
 	for _, location := range v.objects.Locations() {
-		if err := v.objects.List(ctx, location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
+		if err := v.objects.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
 			if _, isNamed := packs[info.Name]; isNamed {
 				locationsByObject[info.Name] = append(locationsByObject[info.Name], location)
 			}

@@ -359,7 +359,7 @@ func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string
 		return nil, err
 	}
 	var orphans []string
-	err := v.objects.List(ctx, location, packmeta.PackObjectPrefix, func(info objstore.Info) error {
+	err := v.objects.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
 		if _, hasEntry := index.GetEntry(info.Name); !hasEntry {
 			orphans = append(orphans, info.Name)
 		}

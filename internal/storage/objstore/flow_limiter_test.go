@@ -85,6 +85,7 @@ func simulateScanBesidePanels(t *testing.T, backend *throttlingBackend, workerCo
 }
 
 func TestScanLeavesTheRequestRateOfOtherTenants(t *testing.T) {
+	t.Parallel()
 	for _, workers := range []struct{ count, scanningCount int }{{4, 1}, {4, 4}, {16, 16}} {
 		synctest.Test(t, func(t *testing.T) {
 			panelP99, scanRate := simulateScanBesidePanels(t, &throttlingBackend{limiter: rate.NewLimiter(5500, 550)}, workers.count, workers.scanningCount)
@@ -96,6 +97,7 @@ func TestScanLeavesTheRequestRateOfOtherTenants(t *testing.T) {
 }
 
 func TestOccasionalRefusalsDoNotSlowAScan(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, scanRate := simulateScanBesidePanels(t, &throttlingBackend{limiter: rate.NewLimiter(rate.Inf, 0), errorRate: 0.03}, 4, 1)
 		require.Greater(t, scanRate, 5000.0)
