@@ -109,7 +109,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	t.indexes = indexing.NewManager(indexing.Config{
 		AddsFiles: c.TokenIndex, Interval: 4 * c.SweepInterval, GracePeriod: c.GracePeriod, RewriteAge: c.HourTierWindow / 2,
 	}, indexing.Dependencies{
-		Catalog: &indexing.EntryCatalog{Entries: c.Entries}, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors,
+		Catalog: &indexing.EntryCatalog{Entries: c.Entries}, Views: c.Views, Objects: storage.Objects, Compactors: c.Compactors,
 		GetStorageID: func(ctx context.Context) (string, error) { return metastore.EnsureStorageID(ctx, store) },
 		Metrics:      c.metrics.indexing, Logger: c.Logger,
 	})

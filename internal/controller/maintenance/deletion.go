@@ -51,7 +51,7 @@ func (d *Dependencies) deleteConcurrently(ctx context.Context, location string, 
 
 // listDeleted only logs an error, because a store need not implement versioning.
 func (d *Dependencies) listDeleted(ctx context.Context, location, prefix string) []string {
-	names, err := d.Objects.ListDeleted(ctx, location, prefix)
+	names, err := d.Objects.ListDeletedInParallel(ctx, location, prefix)
 	if err != nil && ctx.Err() == nil {
 		d.Logger.Warn("the versions of deleted objects cannot be listed", "location", location, "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -33,7 +34,18 @@ type versionTracker interface {
 
 // ListDeleted returns objects with the prefix that location keeps only as versions. Anyone may have deleted them, so the caller
 // must prove that they are garbage before it erases them.
-func (s *Store) ListDeleted(ctx context.Context, location, prefix string) (names []string, err error) {
+func (s *Store) ListDeleted(ctx context.Context, location, prefix string) ([]string, error) {
+	return s.listDeleted(ctx, location, prefix, s.listSequentially)
+}
+
+// ListDeletedInParallel is ListDeleted for the names that [Store.ListInParallel] requires.
+func (s *Store) ListDeletedInParallel(ctx context.Context, location, prefix string) ([]string, error) {
+	return s.listDeleted(ctx, location, prefix, s.listInParallel)
+}
+
+func (s *Store) listDeleted(
+	ctx context.Context, location, prefix string, listAll func(context.Context, Job, time.Duration, func(Info) error) error,
+) (names []string, err error) {
 	e, err := s.findEndpoint(location)
 	if err != nil {
 		return nil, err
@@ -55,7 +67,7 @@ func (s *Store) ListDeleted(ctx context.Context, location, prefix string) (names
 		return names, nil
 	}
 	names = nil
-	err = s.listInParallel(ctx, Job{Kind: JobListDeleted, Location: location, Name: prefix}, 0, func(info Info) error {
+	err = listAll(ctx, Job{Kind: JobListDeleted, Location: location, Name: prefix}, 0, func(info Info) error {
 		if len(names) == maxDeletedCount {
 			return errEnoughDeleted
 		}

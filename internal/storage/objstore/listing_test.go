@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,28 @@ func TestListingResumesAtTheFailedPage(t *testing.T) {
 			require.EqualValues(t, expectedPageCount, pageCount.Load())
 		})
 	}
+}
+
+// pagedVersionsBackend has one deleted object, on the last of 20 pages of versions.
+type pagedVersionsBackend struct{ objstoretest.VersionedBackend }
+
+func (pagedVersionsBackend) ListDeleted(_ context.Context, prefix, token string) ([]string, string, error) {
+	const name = "indexes/tenant"
+	switch {
+	case !strings.HasPrefix(name, prefix):
+		return nil, "", nil
+	case len(token) < 19:
+		return nil, token + "x", nil
+	}
+	return []string{name}, "", nil
+}
+
+func TestLongListingOfVersionsFindsAnyName(t *testing.T) {
+	_, backends := objstoretest.NewStore(1)
+	store := objstore.NewStore([]objstore.Endpoint{{Location: "s3", Backend: pagedVersionsBackend{objstoretest.VersionedBackend{Backend: backends[0]}}}}, 1)
+	names, err := store.ListDeleted(t.Context(), "s3", "indexes/")
+	require.NoError(t, err)
+	require.Equal(t, []string{"indexes/tenant"}, names)
 }
 
 func TestCopyJobKeepsItsRate(t *testing.T) {
