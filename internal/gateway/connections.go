@@ -20,6 +20,10 @@ import (
 // maxDefaultConnections hold about 2 GiB of stacks and buffers.
 const maxDefaultConnections = 1 << 16
 
+// A collection takes 15 to 100 µs for each connection, during which requests queue. So each one allows garbagePerConnection more
+// between collections, up to maxConnectionGarbage. That exceeds the size of a connection, so a storm of them starts no collection.
+const garbagePerConnection, maxConnectionGarbage = 128 << 10, 512 << 20
+
 // getDefaultConnectionLimit leaves a quarter of the process's file descriptors for its connections to the other roles.
 func getDefaultConnectionLimit() int {
 	var limit unix.Rlimit
@@ -57,11 +61,15 @@ func newConnectionTracker(limit int, isStale func(now, startedAt time.Duration) 
 		connections: map[net.Conn]*list.Element{},
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts(httpapi.DescribeMetric("connections", "Open client connections.")), func() float64 {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		return float64(len(t.connections))
+		return float64(t.countConnections())
 	})
 	return t
+}
+
+func (t *connectionTracker) countConnections() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.connections)
 }
 
 // trackConnection is the ConnState hook of a server on a timeoutListener. connection is the layer below TLS, whose Close cannot block.

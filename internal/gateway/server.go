@@ -30,6 +30,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -199,6 +200,9 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		return fmt.Errorf("listen on --api-listen: %w", err)
 	}
 	server := NewServer(n, config, dependencies)
+	go tuning.AddToHeapGrowth(ctx, func() int64 {
+		return min(int64(server.connections.countConnections())*garbagePerConnection, maxConnectionGarbage)
+	})
 	return server.Serve(ctx, listener)
 }
 

@@ -17,6 +17,7 @@ func TestGCPercentExcludesBuffers(t *testing.T) {
 	require.Equal(t, 100, computeGCPercent(1000, 49))
 	require.Equal(t, 40, computeGCPercent(1000, 600))
 	require.Equal(t, 25, computeGCPercent(1000, 2000))
+	require.Equal(t, 300, computeGCPercent(1000, -2000))
 }
 
 func TestGCPercentFollowsBuffersUnlessGOGCIsSet(t *testing.T) {
