@@ -126,7 +126,9 @@ func TestOTLPOverHTTP(t *testing.T) {
 func TestRecordPastTheQueueLimitIsRefused(t *testing.T) {
 	t.Parallel()
 	const recordCount = 4
-	c := startTestCluster(t, 1)
+	c := newTestCluster(t)
+	c.config.Ingest.RequestMemoryMiB = 1024 // Less would refuse the batch before it is encoded.
+	c.startGateways(1)
 	key := c.createTenant("acme", nil)
 	incompressible := make([]byte, (queue.MaxPayloadBytes/recordCount+1<<20)*3/4)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)

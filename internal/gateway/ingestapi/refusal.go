@@ -15,7 +15,7 @@ const (
 	// Refusals are answered late once they take dedicatedRefusalShare of the CPU, and then get waitingRefusalShare. On a connection
 	// that a proxy shares, that would also take the connection from other tenants, so sharedRefusalShare covers four times the
 	// capacity (journal/refusals.md).
-	dedicatedRefusalShare, waitingRefusalShare, sharedRefusalShare = 0.05, 0.02, 0.35
+	dedicatedRefusalShare, waitingRefusalShare, sharedRefusalShare = 0.2, 0.02, 0.35
 	// These are the CPU times of receiving and refusing a request, and of each KiB of its body.
 	http1RefusalCost, http2RefusalCost = 18 * time.Microsecond, 100 * time.Microsecond
 	refusalCostPerKiB                  = 250 * time.Nanosecond
