@@ -36,6 +36,13 @@ func GetConnection(r *http.Request) *Connection {
 	return new(Connection)
 }
 
+// IsNew reports whether no request has been recorded.
+func (c *Connection) IsNew() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastTenantID == ""
+}
+
 // RecordAcceptance notes an accepted request.
 func (c *Connection) RecordAcceptance(tenantID string) {
 	c.mutex.Lock()

@@ -19,6 +19,8 @@ const (
 	// These are the CPU times of receiving and refusing a request, and of each KiB of its body.
 	http1RefusalCost, http2RefusalCost = 18 * time.Microsecond, 100 * time.Microsecond
 	refusalCostPerKiB                  = 250 * time.Nanosecond
+	// connectionCost is that of accepting a connection and of its memory. It dominates at the start of a flood.
+	connectionCost = 150 * time.Microsecond
 	// MaxRefusalAge bounds the time from the header of a request to a 429 that is answered late. The shortest default timeout of
 	// an agent is the OpenTelemetry Collector's 5 s.
 	MaxRefusalAge = 3 * time.Second
@@ -49,8 +51,11 @@ func (a *API) paceRefusal(w http.ResponseWriter, r *http.Request, request *inges
 	}
 	byteCount := max(httpapi.DiscardBodyWithin(w, r, timeout), int64(request.wireBytes))
 	cost += time.Duration(byteCount>>10)*refusalCostPerKiB + request.decodeTime
-	pacer := a.Refusals.Dedicated
-	if httpapi.GetConnection(r).RecordRefusal(request.owner.ID) {
+	connection, pacer := httpapi.GetConnection(r), a.Refusals.Dedicated
+	if connection.IsNew() {
+		cost += connectionCost
+	}
+	if connection.RecordRefusal(request.owner.ID) {
 		pacer = a.Refusals.Shared
 	}
 	// With equal delays, the retries would arrive in bursts.
