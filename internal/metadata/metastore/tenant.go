@@ -227,7 +227,7 @@ func (c TenantStore) PutKey(
 	}
 	key.KeyOptions = options
 	tenantKey, storageKey, markerKey := schema.TenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), schema.FirstKeyPrefix+owner.ID
-	tombstoneKey, creationKey := formatTombstoneKey(tenant.KeyRef{TenantID: owner.ID, KeyID: key.ID}), schema.KeyCreationPrefix+key.ID[:2]
+	tombstoneKey, creationKey := formatTombstoneKey(tenant.KeyRef{TenantID: owner.ID, KeyID: key.ID}), schema.KeyCreationPrefix+key.ID[:3]
 	_, err = c.etcd.UpdateSmallKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if err := checkHashIsFree(); err != nil {
 			return nil, err

@@ -44,7 +44,8 @@ const (
 	CriticalChangeKey = RootPrefix + "critical-change"
 	// FirstKeyPrefix has the incarnation of each tenant for which an API key was created. A revocation does not delete it.
 	FirstKeyPrefix = RootPrefix + "first-keys/"
-	// KeyCreationPrefix has a marker for each first byte of a hash, which every creation of such an API key compares and writes.
+	// KeyCreationPrefix has a marker for each three first digits of a hash, which every creation of such an API key compares and
+	// writes. With fewer markers, most of the creations that one flush of the change log releases would conflict.
 	KeyCreationPrefix = RootPrefix + "key-creations/"
 	// KeyTombstonePrefix has the most recently revoked keys of each tenant.
 	KeyTombstonePrefix = RootPrefix + "revoked-keys/"
