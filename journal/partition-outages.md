@@ -23,6 +23,9 @@ catalogs may restart.
 
 A record that no gateway has acknowledged can still have won the claim of one that was. The claimed position bounds those, and they count for every tenant. A writer normally commits what it has claimed without the partition.
 
+Under a load average of 120, the fault test twice found every tenant delayed, and had not logged why. Two causes were possible, and both are removed. A partition that lost its quorum just after its activation
+had never answered, so there was nothing to add to: a catalog now takes it for empty at the last view in which it was not active. And the gateways and the metastore had only 1 s to answer: they now race the partition.
+
 What remains:
 
 - A gateway that is lost together with the two members takes the knowledge with it. No design can do without it, unless an acknowledgement waits for a fourth node.
@@ -46,7 +49,12 @@ that record's second claim and its commit, and a retry would find neither a clai
 
 A tick first waited 3 s for the partition. With a window of 1 s, claims then took over a minute to expire, so a partition that was skipped at the last tick gets 200 ms.
 
-`TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry` has both parts.
+`TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry` has both parts. With the IDs of such requests left out, 5 of its 40 were stored twice.
+
+## Ingest
+
+The same test showed that some tenant's request took 25 s in five of six runs. The partitions of a shard differ in their first member by name, so all three can share the two others. Such a tenant got 503 until
+they drained. Gateways now leave out a partition of which two members have no lease.
 
 ## What still waits
 

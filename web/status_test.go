@@ -121,7 +121,15 @@ func TestQueueOutage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	s := startOperatorSession(t, cluster)
+	var writers []string
+	for _, writer := range cluster.ListNodes("writer") {
+		writers = append(writers, writer.Name)
+	}
+	resumeWriters := pauseNodes(t, cluster, writers...) // Only a tenant with a record in the queue lags.
+	_, err := s.client.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"message": "uncommitted"}`)})
+	require.NoError(t, err)
 	resumeNodes := pauseNodes(t, cluster, "queue-0", "queue-1")
+	resumeWriters()
 	s.runCase("cluster page without a queue majority", func(*testing.T) {
 		s.waitForText(".tile.error", "Lagunknown")
 		s.waitForText(".problems .badge.error", "partition_unavailable")

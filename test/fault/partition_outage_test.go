@@ -48,7 +48,9 @@ func (h *harness) countDelayedTenants(clients []*client.Client, expectedCount in
 		})
 	}
 	group.Wait()
-	return len(slices.DeleteFunc(failures, func(err error) bool { return err == nil }))
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	h.t.Logf("%d of %d tenants are delayed: %.300v", len(failures), len(clients), errors.Join(failures...))
+	return len(failures)
 }
 
 // Partitions lose their quorum with uncommitted requests that have no key and no time. Some have hedges in other partitions, whose claims expire.
@@ -77,13 +79,15 @@ func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) 
 		group.Wait()
 	}
 	sendToAll()
-	heal := h.setFailpoint("queue/before-reply", "sleep:400ms", h.listNames("queue")...) // The gateway hedges.
+	heal := h.setFailpoint("queue/before-reply", "error", added...) // The gateway repeats these appends in other partitions.
 	sendToAll()
 	heal()
 	restartQueues := h.killNodes(added...)
 	restartWriters()
+	start := time.Now()
 	h.startLoad()
 	h.waitUntilEveryTenantCommits()
+	t.Logf("every tenant had committed %v after the loss of the quorum", time.Since(start))
 	require.Zero(t, h.countDelayedTenants(quiet, 0))
 	require.Positive(t, h.countDelayedTenants(active, 2))
 
@@ -98,6 +102,7 @@ func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) 
 		}
 		return err
 	})
+	t.Logf("the claims had expired after %v", time.Since(start))
 	restarted := slices.Concat(h.listNames("gateway"), h.listNames("catalog"), h.listNames("deduplicator"))
 	h.killNodes(restarted...)()
 	h.waitUntilRejoined(restarted...)

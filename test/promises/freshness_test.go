@@ -62,8 +62,20 @@ func TestLagBoundsTheAgeOfMissingEvents(t *testing.T) {
 	stalled.waitForRows(t, "logs", 1)
 	require.Equal(t, "n\n1\n", runQueryCommand(stalled, "--wait-for-ingest"))
 
-	// A partition without a quorum can hold the records of any tenant.
+	// The partitions lose their quorum with a record that no writer has read, and that a catalog need not have seen.
+	c.signalNodes(t, syscall.SIGSTOP, c.listNames("writer")...)
+	stalled.ingestLogs(t, `{"a":2}`)
+	acknowledgedAt = time.Now()
 	c.signalNodes(t, syscall.SIGSTOP, c.listNames("queue")[:2]...)
 	time.Sleep(3 * time.Second)
-	require.Greater(t, *idle.queryLag(t), 2.0)
+	require.Equal(t, "n\n0\n", runQueryCommand(idle, "--wait-for-ingest"), "the gateways know that the partitions have no record of this tenant")
+	minLag = time.Since(acknowledgedAt).Seconds()
+	require.GreaterOrEqual(t, *stalled.queryLag(t), minLag)
+
+	// A gateway that does not answer may have acknowledged a record of any tenant.
+	gateways := c.listNames("gateway")
+	c.signalNodes(t, syscall.SIGSTOP, gateways[1:]...)
+	time.Sleep(3 * time.Second)
+	reply = sendRequest(http.MethodPost, c.waitForNode(t, gateways[0]).URL+"/v1/query", idle.key, `{"sql": "SELECT count(*) FROM logs"}`)
+	require.Greater(t, *decodeJSON[queryResult](t, requireStatus(t, http.StatusOK, reply).body).Stats.LagSeconds, 2.0)
 }

@@ -37,10 +37,7 @@ func (a *API) ApplyView(view *clusterview.View) {
 
 	var partitions []placement.Partition
 	queueNodes := map[string]bool{}
-	for _, partition := range view.Partitions {
-		if partition.State != clusterview.PartitionActive || partition.Kind == clusterview.PartitionClaims {
-			continue
-		}
+	for _, partition := range listRoutablePartitions(view) {
 		partitions = append(partitions, placement.Partition{
 			ID:          partition.ID,
 			Leader:      partition.Members[0],
@@ -64,6 +61,27 @@ func (a *API) ApplyView(view *clusterview.View) {
 		}
 	}
 	a.topology.Store(next)
+}
+
+// listRoutablePartitions returns the active data partitions. It omits those of which most members have no lease, because all three
+// of a tenant's shard can be among them. Such members may only be cut off from the metastore, so none is omitted unless a shared one remains.
+func listRoutablePartitions(view *clusterview.View) []clusterview.Partition {
+	active := slices.DeleteFunc(slices.Clone(view.Partitions), func(p clusterview.Partition) bool {
+		return p.State != clusterview.PartitionActive || p.Kind == clusterview.PartitionClaims
+	})
+	withQuorum := slices.DeleteFunc(slices.Clone(active), func(p clusterview.Partition) bool {
+		downCount := 0
+		for _, name := range p.Members {
+			if member, exists := view.GetNode(name); exists && !member.IsLive {
+				downCount++
+			}
+		}
+		return downCount > queue.ReplicaCount/2
+	})
+	if slices.ContainsFunc(withQuorum, func(p clusterview.Partition) bool { return p.Kind == clusterview.PartitionShared }) {
+		return withQuorum
+	}
+	return active
 }
 
 // listQuotaPeers returns the available gateways. If there is none, it returns those that may be serving without a lease.

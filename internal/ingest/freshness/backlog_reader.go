@@ -18,12 +18,8 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-const (
-	// fallbackDelay is how long a partition may be silent before the gateways are asked.
-	fallbackDelay = 500 * time.Millisecond
-	// fallbackTimeout leaves most of watermarkTimeout for the partition, if a gateway does not answer.
-	fallbackTimeout = time.Second
-)
+// fallbackDelay is how long a partition may be silent before the gateways are asked too.
+const fallbackDelay = 500 * time.Millisecond
 
 // BacklogReader is a [Sources.Queue] with which a partition without a quorum delays only the tenants that have records in it. If a
 // partition does not answer, its backlog is the last one that was read, plus what every gateway has acknowledged since. That fails if
@@ -42,6 +38,8 @@ type BacklogReader struct {
 
 	mutex      sync.Mutex // guards the fields below, and those of each observedPartition
 	partitions map[uint32]*observedPartition
+	// recent has the view of the last call, and the time of the first call with it.
+	recent observation
 }
 
 // TenantStore is the part of metastore.PartitionStore that a BacklogReader uses.
@@ -60,7 +58,7 @@ func NewBacklogReader(queueClient queue.Client, store TenantStore, views cluster
 }
 
 type observedPartition struct {
-	// last is nil until the partition has answered.
+	// last is nil until the partition has answered, unless it was seen before its activation.
 	last *observation
 	// isSilent is true from a call that outlasts fallbackDelay until the next answer. isCalled is true during a call.
 	isSilent, isCalled bool
@@ -84,6 +82,7 @@ type backlogResult struct {
 // GetBacklog is [queue.Client.GetBacklog], of which only the End and the Tail are set if the partition does not answer.
 func (r *BacklogReader) GetBacklog(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error) {
 	r.mutex.Lock()
+	r.observeViewLocked()
 	p := r.getPartitionLocked(partition)
 	wasSilent, wasCalled := p.isSilent, p.isCalled
 	p.isCalled = true
@@ -112,15 +111,48 @@ func (r *BacklogReader) GetBacklog(ctx context.Context, partition uint32, commit
 			}
 		}
 	}
-	backlog, fallbackErr := r.reconstructBacklog(ctx, p, partition, committed.Offset)
-	if fallbackErr == nil {
-		return backlog, nil
-	}
+	return r.raceFallback(ctx, p, partition, committed)
+}
+
+// raceFallback returns the partition's answer or the reconstructed backlog, whichever succeeds first.
+func (r *BacklogReader) raceFallback(ctx context.Context, p *observedPartition, partition uint32, committed queue.Position) (queue.Backlog, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fallbacks := make(chan backlogResult, 1)
+	go func() {
+		backlog, err := r.reconstructBacklog(ctx, p, partition, committed.Offset)
+		if fallbacks <- (backlogResult{backlog, err}); err == nil {
+			cancel()
+		}
+	}()
 	result := r.callPartition(ctx, p, partition, committed)
-	if errors.Is(result.err, queue.ErrUnavailable) {
-		result.err = fmt.Errorf("%w; its tenants are unknown: %v", result.err, fallbackErr) //nolint:errorlint // Only the partition's error is classified.
+	if ctx.Err() == nil {
+		return result.backlog, result.err
 	}
-	return result.backlog, result.err
+	fallback := <-fallbacks
+	if fallback.err != nil && result.err != nil {
+		return queue.Backlog{}, fmt.Errorf("%w; its tenants are unknown: %v", result.err, fallback.err) //nolint:errorlint // Only the partition's error is classified.
+	} else if fallback.err != nil {
+		return result.backlog, nil
+	}
+	return fallback.backlog, nil
+}
+
+// observeViewLocked notes that each partition that has been activated since the last call was empty then. It can lose its quorum before it answers.
+func (r *BacklogReader) observeViewLocked() {
+	view, previous := r.views.GetView(), r.recent
+	if view == previous.view {
+		return
+	}
+	if r.recent = (observation{startTime: time.Now(), view: view}); previous.view == nil || clusterview.IsRestoredBetween(previous.view.Revision, view.Revision) {
+		return
+	}
+	for _, partition := range view.Partitions {
+		earlier, existed := previous.view.GetPartition(partition.ID)
+		if partition.State != clusterview.PartitionCreating && (!existed || earlier.State == clusterview.PartitionCreating) {
+			r.getPartitionLocked(partition.ID).last = &observation{startTime: previous.startTime, view: previous.view}
+		}
+	}
 }
 
 func (r *BacklogReader) getPartitionLocked(id uint32) *observedPartition {
@@ -141,13 +173,11 @@ func (r *BacklogReader) callPartition(ctx context.Context, p *observedPartition,
 	if err == nil {
 		p.last, p.final = next, nil
 	}
-	p.isSilent = ctx.Err() != nil
+	p.isSilent = p.isSilent && ctx.Err() != nil
 	return backlogResult{next.backlog, err}
 }
 
 func (r *BacklogReader) reconstructBacklog(ctx context.Context, p *observedPartition, id uint32, committedOffset uint64) (queue.Backlog, error) {
-	ctx, cancel := context.WithTimeout(ctx, fallbackTimeout)
-	defer cancel()
 	tenants, err := r.findTenants(ctx, p, id, committedOffset)
 	if err != nil {
 		return queue.Backlog{}, err

@@ -23,11 +23,11 @@ type outageModel struct {
 	queue.Client
 	t *testing.T
 
-	stateMutex         sync.Mutex // guards the fields below
-	isDown, isDraining bool
-	nodes              []clusterview.Node
-	gateways           map[string]*AppendLog
-	stored             *clusterview.PartitionTenants
+	stateMutex                     sync.Mutex // guards the fields below
+	isDown, isDraining, isCreating bool
+	nodes                          []clusterview.Node
+	gateways                       map[string]*AppendLog
+	stored                         *clusterview.PartitionTenants
 }
 
 func newOutageModel(t *testing.T) *outageModel {
@@ -56,6 +56,9 @@ func (m *outageModel) GetView() *clusterview.View {
 	}
 	if m.isDraining {
 		contents.Partitions[0].State = clusterview.PartitionDraining
+	}
+	if m.isCreating {
+		contents.Partitions[0].State = clusterview.PartitionCreating
 	}
 	return clusterview.NewView(contents)
 }
@@ -111,6 +114,7 @@ func (m *outageModel) send(gateway string, partition uint32, tenant string) {
 func (m *outageModel) listCurrentTenants(tracker *Tracker, tenants ...string) (current []string) {
 	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(watermarkInterval) {
 		tracker.recordWatermark(m.t.Context())
+		synctest.Wait()
 	}
 	for _, tenant := range tenants {
 		if lag, isKnown := tracker.GetLag(tenant, m.revision); isKnown && lag < 2*time.Second {
@@ -118,6 +122,7 @@ func (m *outageModel) listCurrentTenants(tracker *Tracker, tenants ...string) (c
 		}
 	}
 	time.Sleep(watermarkTimeout) // The last call of the partition ends.
+	synctest.Wait()
 	return current
 }
 
@@ -154,6 +159,18 @@ func TestPartitionWithoutQuorumDelaysOnlyItsTenants(t *testing.T) {
 		}
 		m.commitRecords(0)
 		require.Equal(t, outageTenants, m.listCurrentTenants(tracker, outageTenants...))
+	})
+}
+
+func TestPartitionThatLosesItsQuorumAtItsActivationDelaysOnlyItsTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newOutageModel(t)
+		m.isCreating, m.isDown = true, true
+		tracker := m.startCatalog()
+		m.listCurrentTenants(tracker)
+		m.update(func() { m.isCreating = false })
+		m.send("gateway-0", 0, "unseen")
+		require.Equal(t, []string{"idle"}, m.listCurrentTenants(tracker, "idle", "unseen"))
 	})
 }
 
