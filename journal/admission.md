@@ -55,8 +55,22 @@ the burst is spent:
 - When the lease is smaller than a request, nearly every request makes a call: 1,298 calls for 1,372 requests at a quota of 20,000 on
   30 gateways, against 275 when they use one. The same holds over quota: 43,546 calls in 10 s in the fourth row, all to one owner.
 - While only some gateways reach the owner, a tenant has two buckets.
-- A new owner forgets debt.
+- A debt is forgotten if the owner and its successor both lose their disks.
 - A gateway that is cut off from the metastore while the others are not keeps its old list of owners, so some tenants have two buckets.
+
+## A bucket outlives its owner
+
+A tenant could use its burst again when the owner paused, because only debts were copied, and all of its debt went when every gateway restarted.
+
+| option | result |
+|---|---|
+| A successor starts with an empty bucket | Not built. It would refuse tenants inside their quotas at every restart |
+| Keep buckets in the metastore | Not built. Ingest must not wait for it, and it would take a write for each depleted tenant several times a second |
+| Copy a depleted bucket to the successor and to a local file | Chosen |
+
+A bucket is depleted if it lacks over a tenth of the burst and a second of the rate, so tenants inside their quotas cause no calls. A request of that size waits up to 50 ms for both
+copies, since a pause could otherwise follow its acknowledgement. A report names the process that granted the tokens, which ignores it: two ledgers that lowered each other
+would lose the refill of every round trip. The file has no metastore revision, because after a restore a higher one would make the ledger ignore every new quota.
 
 ## When a quota's owner does not answer
 
