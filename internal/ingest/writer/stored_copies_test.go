@@ -153,7 +153,7 @@ func TestLookupThatHangsDefersOnlyItsOwnTenant(t *testing.T) {
 	c.requireIDs(0, 0, 1, 2)
 }
 
-func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
+func TestRetryOfARequestInAFileWithOneCorruptCopyIsDropped(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	stored := request{ids: []int64{1}, eventTime: time.Now().AddDate(-1, 0, 0)}
@@ -163,11 +163,17 @@ func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
 	c.expireClaims(time.Now().Add(-testWindow))
 	c.commitRequests(overflowPartition, stored)
 	require.Len(t, c.ListFiles(c.stream), 1, "one copy of the file is intact")
+}
 
-	c.startWriter("writer-1") // Its cache is empty.
+// No writer may have cached the file's request IDs, since any of them can replay a lookup that was deferred.
+func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	stored := request{ids: []int64{1}, eventTime: time.Now().AddDate(-1, 0, 0)}
+	c.commitRequests(sharedPartition, stored)
 	c.expireClaims(time.Now().Add(-testWindow))
-	c.loseObject(file.Object)
-	c.commitRequests(otherPartition, stored)
+	c.loseObject(c.ListFiles(c.stream)[0].Object)
+	c.commitRequests(overflowPartition, stored)
 	c.WaitUntil("the retry is stored", func() bool { return len(c.ListFiles(c.stream)) == 2 })
 }
 
