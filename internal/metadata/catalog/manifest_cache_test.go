@@ -150,6 +150,24 @@ func TestListingStartsAgainIfItsManifestIsCollected(t *testing.T) {
 	require.NoError(t, <-results)
 }
 
+func TestListingWaitsForManifestsThatTakeLongerThanOneCall(t *testing.T) {
+	t.Parallel()
+	const roundCount = 6 // They take longer than the client's timeout of 5 s.
+	s := startSealedTable(t, roundCount*sectionReadConcurrency, 1<<20)
+	for entries := range slices.Chunk(s.entries, 1) {
+		s.moveEntries(t, entries, entries, nil)
+	}
+	for _, backend := range s.backends {
+		backend.SetHook(func(context.Context, objstoretest.Operation, string) error {
+			time.Sleep(900 * time.Millisecond)
+			return nil
+		})
+	}
+	listing, err := s.listFiles(t, catalogclient.MinTime, catalogclient.MaxTime)
+	require.NoError(t, err)
+	require.Len(t, listing.Files, len(s.entries)-1, "the first file has no rows")
+}
+
 // BenchmarkLargestTenantSealed is BenchmarkLargestTenant with every file in a manifest, on a bucket that answers in 30 ms.
 func BenchmarkLargestTenantSealed(b *testing.B) {
 	s := startSealedTable(b, 290_000, 512<<20)

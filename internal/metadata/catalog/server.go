@@ -29,6 +29,8 @@ const (
 	// staleTimeout replaces StrictTimeout for a request that allows a stale snapshot. It counts from the start of the read
 	// in flight, so only the first requests of an outage wait.
 	staleTimeout = 100 * time.Millisecond
+	// sectionLoadTimeout ends a listing before its client takes the catalog for frozen. The client repeats it, and finds cached what was read.
+	sectionLoadTimeout = 2 * time.Second
 )
 
 type server struct {
@@ -97,10 +99,16 @@ func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(
 func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEncoder, request *catalogclient.ListRequest, isStale bool) error {
 	var selected selection
 	job := s.newLoadJob(request.Tenant)
-	sealed, err := s.replica.loadSections(ctx, job, func() []sectionRef {
+	loadContext, cancel := context.WithTimeout(ctx, sectionLoadTimeout)
+	defer cancel()
+	sealed, err := s.replica.loadSections(loadContext, job, func() []sectionRef {
 		selected = s.replica.selectFiles(request)
 		return selectSections(selected.sections, request.Start, request.End)
 	})
+	if err != nil && loadContext.Err() != nil && ctx.Err() == nil {
+		return apierror.New(apierror.Unavailable, catalogclient.CodeManifestsLoading,
+			"the manifests of the time range are still being read: the bucket is slow, or they do not fit in --manifest-cache-mib")
+	}
 	if err != nil {
 		return err
 	}

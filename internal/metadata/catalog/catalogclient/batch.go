@@ -11,6 +11,8 @@ const (
 	// maxBatchDelay is how long requests wait for the call before them. That call may be slow, or may wait for a quorum.
 	maxBatchDelay = 3 * time.Millisecond
 	maxBatchSize  = 32
+	// maxLoadAttempts gives a catalog about 30 s to read the manifests of a listing.
+	maxLoadAttempts = 15
 )
 
 // batch is the requests that one call to a catalog answers.
@@ -50,6 +52,15 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 // ListAll is ListFiles for several requests in one call. The snapshots of the listings ascend.
 // REQUIRES: requests is not empty, and its elements differ only in Table, Start, End and, with AllowIncomplete, AfterSnapshot.
 func (c *Client) ListAll(ctx context.Context, requests []ListRequest) ([]*Listing, error) {
+	listings, err := c.listInBatch(ctx, requests)
+	// The repetitions join no batch, so they delay no request that needs other manifests.
+	for attempt := 0; attempt < maxLoadAttempts && apierror.HasCode(err, CodeManifestsLoading); attempt++ {
+		listings, err = c.listOnBestCatalog(ctx, requests)
+	}
+	return listings, err
+}
+
+func (c *Client) listInBatch(ctx context.Context, requests []ListRequest) ([]*Listing, error) {
 	key := getBatchKey(requests[0])
 	c.batchMutex.Lock()
 	b := c.newestBatches[key]

@@ -27,6 +27,8 @@ const (
 	CodeSnapshotTooOld      = "snapshot_too_old"
 	// CodeManifestUnreadable means that the time range has sealed files which cannot be listed.
 	CodeManifestUnreadable = "manifest_unreadable"
+	// CodeManifestsLoading means that the catalog needs more time to read the manifests of the time range.
+	CodeManifestsLoading = "manifests_loading"
 )
 
 // ForceCompaction is the procedure behind [Client.Compact]. The controller serves it.
