@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // spaceCheckInterval is the time between two checks of the backups while the object store is full.
@@ -42,11 +43,12 @@ func selectSpaceHolders(records []metastore.GarbageRecord, backups []recovery.Ba
 		}
 		maxSize = max(maxSize, sizes[b.Name])
 	}
-	// Garbage that no backup names is about to be deleted, and may free enough.
-	keptPacks, pendingSize := metastore.ListBackupPacks(records, backups), int64(0)
+	// A record of which no backup names an object is about to be deleted, and may free enough. Any other record stays, and
+	// goes on listing its objects that are deleted.
+	var pendingSize int64
 	for _, record := range records {
-		for _, pack := range record.Objects {
-			if _, isKept := keptPacks[pack.Object]; !isKept {
+		if !slices.ContainsFunc(record.Objects, func(pack packmeta.ReplacedObject) bool { return record.IsInBackup(pack, backups) }) {
+			for _, pack := range record.Objects {
 				pendingSize += pack.Size
 			}
 		}

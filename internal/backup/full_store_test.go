@@ -27,4 +27,8 @@ func TestFullStoreGivesUpOnlyTheBackupsThatKeepItFull(t *testing.T) {
 	require.Equal(t, []string{"first", "second"}, selectNames(old, first, second, fresh))
 	require.Empty(t, selectNames(old, fresh), "the backlog is about to be deleted")
 	require.Equal(t, []string{"old"}, selectNames(old, first, newBackup("manual", 25, false)), "pruning first would free nothing")
+
+	records[0].Objects = append(records[0].Objects, packmeta.ReplacedObject{Object: "deleted", AddedRevision: 13, Size: 1000})
+	records = records[:1]
+	require.Equal(t, []string{"old"}, selectNames(old, fresh), "a record that a backup keeps also lists objects that are long deleted")
 }

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func TestNodesWithoutTheObjectStoreGiveUpTheirWork(t *testing.T) {
 	group.Wait()
 	h.waitUntil("the status names the nodes, and another catalog is the controller", func(ctx context.Context) error {
 		if names, err := h.listImpairedNodes(ctx); !slices.Equal(names, impaired) || h.findLeader("catalog") == controller {
-			return fmt.Errorf("the impaired nodes are %v (%w)", names, err)
+			return errors.Join(fmt.Errorf("the impaired nodes are %v", names), err)
 		}
 		return nil
 	})

@@ -50,6 +50,9 @@ func (s *Store) listDeleted(
 	if err != nil {
 		return nil, err
 	}
+	if !s.IsExternal(location) { // The object-store role has no versioning. An attempt without a request would count as its answer.
+		return nil, nil
+	}
 	var page []Info
 	var nextToken string
 	if err := e.retry(ctx, 0, func(ctx context.Context, _ *transfer) (err error) {

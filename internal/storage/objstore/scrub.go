@@ -27,6 +27,8 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 		switch result, err := s.submitJob(ctx, &Job{Kind: JobVerify, Name: object.Name, Location: location, Size: size, Checksums: checksums}); {
 		case errors.Is(err, ErrNotFound): // The object may have been collected.
 			failures = append(failures, err)
+		case err != nil && result.Failure == nil: // No node could run the job, which says nothing about the copy.
+			failures = append(failures, err)
 		case err != nil:
 			readErrors[location] = err
 		case result.IsIntact:
