@@ -71,6 +71,8 @@ Other files are *deferred* to their workers, which costs them two more round tri
 a cold lookup is three reads in sequence, not four. Probing the writers' files too was a mistake: each ends in a row group without a filter, so all were
 deferred, and a cold trace over 90 such files took 589 ms against 341 (one run each).
 
+Probes now serve any number of files, after an index has excluded most: [token-index.md](token-index.md).
+
 **Checksums are verified when bytes are read,** not at each use of the cache, where they were 12% of a lookup's time on the worker.
 
 **No Connect.** The wire format is still that of its unary calls, so builds can be mixed. See [rpc.md](rpc.md).
