@@ -1,5 +1,7 @@
 # Dashboards' caches, and the fixed cost of a statement
 
+[Slices of event time](time-slices.md) have since replaced the caches of results that this entry tunes.
+
 ## Problem
 
 In the [full-size run](scale.md#forty-one-minutes-in-three-zones), dashboards scanned up to 430 million rows a second, and collapsed on cold workers.

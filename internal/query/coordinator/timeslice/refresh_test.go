@@ -242,10 +242,10 @@ func TestFirstQueryIsSupersededOnlyByOneWithAnotherStart(t *testing.T) {
 
 func TestUnalignedStartSkipsRowGroupsThatOnlyALateEventExtends(t *testing.T) {
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
-		x.commitEvents(1000, 55*time.Minute, time.Hour)
-		for minute := range 20 {
-			age := time.Duration(20-minute) * time.Minute
-			x.storage.CompactFiles(x.t, logs, []catalogclient.File{x.commitEvents(100, age-time.Minute, age), x.commitEvents(1, 2*time.Hour, 3*time.Hour)})
+		x.commitEvents(1000, 57*time.Minute, time.Hour)
+		// A merge keeps events that are less than 10 minutes late with the others.
+		for age := 55 * time.Minute; age > 52*time.Minute; age -= time.Minute {
+			x.storage.CompactFiles(x.t, logs, []catalogclient.File{x.commitEvents(100, age-time.Minute, age), x.commitEvents(1, 61*time.Minute, 61*time.Minute)})
 		}
 		time.Sleep(time.Second)
 		x.fillWindow(newRequest(sumSQL, time.Hour))

@@ -11,8 +11,8 @@ const (
 	timeFilterBitCount = 2048
 )
 
-// TimeFilter marks the periods in which a row group has rows. One late event extends the time range of its row group by hours, so
-// the start of a sliding window would otherwise cut most of the row groups that follow it, at every refresh.
+// TimeFilter marks the periods in which a row group has rows. One late event extends the time range of its row group by minutes, and
+// a row group of outliers spans hours. The start of a sliding window would otherwise cut those at every refresh.
 type TimeFilter [timeFilterBitCount / 64]uint64
 
 // TimeFilterCache is a Source that keeps the time filters of its row groups.

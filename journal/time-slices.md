@@ -1,0 +1,81 @@
+# Slices of event time
+
+## Problem
+
+Results were [cached per file](dashboard-caches.md), in memory. A sliding start, a compaction and a new worker each made a panel scan its history again.
+At full size, 48% of the panels failed when a zone was lost. On 12 cores with windows of up to 7 days, 12% still missed 1 s after 470 s. Eight times the cache recovered
+after 280 s, and a prototype with 10-minute slices in a shared directory after 10-20 s. Caches by time bucket elsewhere skip the last minutes or miss late events. A refresh here must equal a scan of its snapshot.
+
+## Result
+
+    zorvane dev --object-stores 1 --object-faults s3
+    zorvane bench --windows mixed --tenants 20 --dashboards 20 --rate 5000 --history-events 3000000 --late-fraction 0.002 \
+        --duration 80s --replace-workers-at 60s --no-compact --report-interval 10s [--align-ranges]
+
+The cluster and the driver shared 4 CPUs of a busy machine. The history is 146 million events in hard links, whose files are smaller and more numerous than real ones.
+The old design's cache holds all of this load, which is its best case. The builds alternated: three runs each with aligned starts, and **one** each without. The driver checked every answer.
+
+| | aligned, old | aligned, slices | unaligned, old | unaligned, slices |
+|---|---|---|---|---|
+| Panel p99 at 30-50 s | 96-120 ms | 86-125 ms | 273-284 ms | 96-114 ms |
+| Worker CPU per refresh of 8 panels at 30-40 s, with the idle cost | 45-50 ms | 25-30 ms | 110 ms | 45 ms |
+| Rows scanned per new row at 30-50 s | 0.9-1.9 | 0.8-1.2 | 306-321 | 136-143 |
+| p99 in the 10 s after all workers are killed | 3.5-11.3 s | 0.19-0.36 s | 15.8 s | 0.52 s |
+| Panels missed in those 10 s | 28-53% | 15% | 44% | 15% |
+| p99 in the next 10 s | 1.4-9.7 s | 0.12-0.13 s | 6.6 s | 0.22 s |
+| Worker CPU in the first 30 s | 32-37 s | **48-62 s** | 31 s | **50 s** |
+| Results in memory | 130-140 MB | 28-29 MB | 153 MB | 26 MB |
+| Resident memory of three workers at 55 s | 5.9-6.6 GB | 2.2-5.0 GB | 6.5 GB | 4.8 GB |
+
+The 15% failed at once, and are three refreshes, which fits the time in which no worker ran. Rows per new row fall below 1 because new rows are estimated from the rate, and they omit background scans.
+The new build also returns idle memory to the system, which is a separate change and explains the lower resident sizes in part. At 40-50 s, two aligned runs took 65 and 80 ms a refresh. In the profile of one, that release was half of the CPU.
+
+**Missed:** a quarter of the old CPU per refresh, and with aligned starts also half of it. In one profile of each build, computation under a CPU slot fell from 17 to 4.5 ms a refresh. The rest of the 25 ms is
+8 calls, their listings, 4 reads, the collector and the idle process. That fixed cost is the roofline now, and only a call for a whole dashboard would lower it. Nothing ran at full size.
+
+## Decisions
+
+**A slice names no file.** It is a fact: these times, at this snapshot, give this partial result. Each span has its own snapshot, so a long fill, a zoom, a background scan and a
+checkpoint all publish facts without coordination, and the next refresh adds the missing commits to each.
+
+**One scan fills many cells.** The prototype ran a query per slice. Here the executor keeps a table per cell, and splits a row group only if it crosses an edge.
+A hidden `GROUP BY` key would be faster for small cells, but it cannot split the counts behind warnings, nor serve lists of events.
+
+**The epoch lives in the catalogs' memory.** A key per table in the metastore would add thousands of operations to one swap of retention. Two stateless checks were rejected on paper. The table's row count
+cannot say where rows left, and the largest tenant expires a file every few seconds. A hash of the files under each slice changes with every compaction, and one late event puts a file under hours of slices.
+So a catalog classifies each update by its row counts, which also covers changes that do not exist yet. A starting catalog copies the histories of another, or a rolling restart would refill every dashboard.
+Expiry is reported by revision, not by time: one event with a wrong clock would make an expired file overlap every window.
+
+**Commits are listed for 3 minutes, without pins.** A pin also delays garbage collection, and since packs are shared, pinned tenants would keep nearly all of them in memory anyway. After a longer pause,
+compacted files mix old and new rows. Only the leaves in which such a file has a *match* are computed again, since its time range can span hours.
+
+**A window belongs to one range.** With one state per plan, a 7-day panel would widen the cells of a 15-minute one. A zoom copies its sibling's slices, which share their bytes.
+
+**Rollups are a staircase, not a tree.** Runs of 1, 2, 4, ... leaves follow the start, and the last run takes the new leaves. A refresh merges about five partial results, and a late event is appended to one leaf and one rollup.
+
+**Searches for the newest rows keep one leaf.** Cells would forbid the early stop. Their rows carry their times, so the leaf can be trimmed.
+
+**The first query is an ordinary scan,** so that a single query costs what it did. The price is the second scan in the table. A first query that is still running when the start moves is restarted and waits for the fill.
+
+## What was wrong at first
+
+| first version | evidence | change |
+|---|---|---|
+| As many leaves as fit in 1 MiB, up to 1,500 | With twice the history above: 70 MB of slices and 44 MB of checkpoints for 20 dashboards. In a fill's profile, encoding the cells of small files alone was 9% | About 100 leaves, unless the start is aligned to narrower ones. With aligned starts: 38 and 30 MB |
+| Uncompressed checkpoints | zstd at its fastest took 30.7 MB to 10.5 | Compressed |
+| Fills used the block cache, and the range cache counted toward the heap's growth | 9.7 GB resident after a fill, with 1.1 GB of blocks | Both excluded: 5.5 GB, in the same run as the fewer leaves |
+| An unaligned start cut every later row group whose range a late event extends | By reading. The guess of hours was wrong: a merge moves events that are over 10 minutes late to row groups of their own, so the first test passed without the change. With less lateness, a test scans 1,303 rows in place of 1,000 | A worker keeps a bitmap of each cut row group's 17 s periods. The benchmark's history has no late events, so the gain was not timed |
+
+## Tests
+
+A seeded test compares 14 kinds of panel with uncached scans through late and future events, compaction, expiry, hidden and returned files, restores, forgotten commits, replaced workers and corrupt checkpoints.
+It passed 200 further seeds on the first version. Of seven faults that were planted in the invalidation and the listings, its 12 seeds found six. The seventh, a compaction between the listings of two gaps, now has its own test.
+
+## What remains
+
+- An unaligned start scans the row groups that hold it, however few of their rows are needed: 131,072 rows against a small tenant's hundreds of new ones. Links multiply that. Narrower cells do not help, and a cache of those rows would.
+- A checkpoint is rewritten whole, about 0.4 MB a dashboard here. At 2,000 dashboards that is about 14 MB/s. Most leaves of a long window are unchanged.
+- A dashboard's first load scans twice. A hint from the client could make its first query the fill.
+- Groups of over 4 MiB get no slices, since one coordinator holds and merges them.
+- A writer's file of over 1 MiB is read by column, so panels share only the ranges that they have in common.
+- A restart of all catalogs at once refills every dashboard.
