@@ -46,7 +46,7 @@ One run each, on 4 shared cores. CPU covers all server processes, and includes 3
 Batched calls have one transaction in flight, and the next takes all that arrived meanwhile. Only small reads and audit entries use them, since a shared transaction fails and waits as one.
 An audit entry no longer reads before it writes: its first write requires that the key is absent, so a delayed one cannot undo the outcome.
 
-On 32 idle cores, 40,000 took 42 s and 327 CPU-s, before the last change. **The target of 30 s is missed.** Two fifths of the CPU are the metastore's, and over a third goes to the other nodes, each of which decodes and saves every tenant.
+On 32 idle cores, 40,000 took 42 s and 327 CPU-s, before the last change. **The target of 30 s is missed.** Two fifths of the CPU are the metastore's, and a third goes to the other nodes, each of which decodes and saves every tenant.
 
 ## Memory
 

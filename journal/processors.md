@@ -70,4 +70,4 @@ The p99 of 195 ms was not traced. A process with few processors may suffer more 
   380,000 switches in a run. At the [30-90 µs](ingest-speed.md#roofline) that one costs on these VMs, that is 0.7-2.1 per million. Polling the ingest connections from one timer every 2-4 ms would
   remove about half of the gateways' (estimate), and needs an event loop of our own.
 - **One processor for a gateway** saved 22% [earlier](ingest-density.md#what-the-gateways-cost-depends-on), but at this load it would be 75% busy.
-- **Dashboards.** The catalogs, the metastore and the query workers take 0.26 more than in 0.1.0. They made half as many context switches again after slices were added. We did not separate the cause.
+- **Dashboards.** The catalogs, the metastore and the query workers take 0.26 more than in 0.1.0. They made a third to a half more context switches after slices were added. We did not separate the cause.
