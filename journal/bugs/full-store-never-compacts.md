@@ -17,6 +17,10 @@
   largest, after it has a newer one. Backups from before the backlog keep about a minute of packs, so they stay unless the store remains full. Nothing is pruned while more
   garbage than that is only waiting for its grace period: without that rule, the older backups would go in the two minutes before the space arrives.
   The newest backup and the change log still restore every event (`TestBackupsDoNotKeepTheStoreFull`).
+- **Wrong guess:** that every object of a garbage record still exists. A record stays while a backup names one of its objects, so the others counted as space about to be freed, indefinitely.
+- **Open:** a writer uploads packs concurrently and commits them in order. In one failed run, two uncommitted packs of 8.8 and 4.2 MB took the space that their refused predecessor needed, after everything
+  else was compacted. It needs a disk within a few packs of its compacted contents (`TestKnownBugLaterPacksTakeTheSpaceOfARefusedOne`). Uploading in order after a refusal was not built: the refusal
+  surfaces only after seconds of retries, when the next pack is already stored.
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
 - **Gap,** found by an independent model tester of storage: a job of one pack copied files of under 700 rows uncompressed, so the output of a pack of many small
   tenants never fit the reserve. Such a job now encodes every file (`TestReclaimEncodesALoneSmallSegment`).
