@@ -240,7 +240,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 
 	serveErr := make(chan error, 1)
-	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath, s.ingestAPI.IsSaturated)
+	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath)
 	go func() { serveErr <- apiServer.Serve(timeoutListener{listener}) }()
 	s.node.Logger.Info("serving the public API", "address", listener.Addr().String(), "tls", s.config.TLSCertFile != "")
 	select {

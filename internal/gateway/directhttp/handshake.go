@@ -10,22 +10,17 @@ import (
 	"time"
 )
 
-// saturatedHandshakeDelay holds a slot to about a fifth of a core while requests wait for the CPU.
-const saturatedHandshakeDelay = 3 * time.Millisecond
-
 // handshakeLimiter bounds the TLS handshakes that compute at once. Each takes as long as a request, so thousands of new connections
 // would otherwise delay every request in the run queue by seconds. The newest waiting handshake goes first, so that a client that
 // connects later does not wait for them either.
 type handshakeLimiter struct {
-	isSaturated func() bool
-
 	mutex     sync.Mutex // Guards the fields below.
 	freeCount int
 	waiters   []chan struct{}
 }
 
-func newHandshakeLimiter(isSaturated func() bool) *handshakeLimiter {
-	return &handshakeLimiter{isSaturated: isSaturated, freeCount: (runtime.GOMAXPROCS(0) + 3) / 4}
+func newHandshakeLimiter() *handshakeLimiter {
+	return &handshakeLimiter{freeCount: (runtime.GOMAXPROCS(0) + 3) / 4}
 }
 
 // acquireSlot reports false if no slot was free before deadline.
@@ -80,11 +75,7 @@ func waitForSlot(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if socket.hasSlot = socket.limiter.acquireSlot(socket.deadline); !socket.hasSlot {
 		return nil, os.ErrDeadlineExceeded
 	}
-	if socket.limiter.isSaturated() {
-		time.Sleep(saturatedHandshakeDelay)
-	} else {
-		runtime.Gosched() // A goroutine that was woken runs before those that wait, and so would the whole chain of handshakes.
-	}
+	runtime.Gosched() // A goroutine that was woken runs before those that wait, and so would the whole chain of handshakes.
 	return nil, nil
 }
 

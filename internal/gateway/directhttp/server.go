@@ -44,16 +44,15 @@ type Server struct {
 // afterwards. All of them but TLSConfig and WriteTimeout must be set. The hooks receive the connections that the listener returned.
 //
 // isDirect selects requests by their path. Their handler must not keep the request or the writer after it returns. It gets
-// no trailers and cannot hijack, and the request's context ends only with the connection. TLS handshakes are paced while
-// isSaturated returns true.
-func NewServer(httpServer *http.Server, isDirect func(path string) bool, isSaturated func() bool) *Server {
+// no trailers and cannot hijack, and the request's context ends only with the connection.
+func NewServer(httpServer *http.Server, isDirect func(path string) bool) *Server {
 	s := &Server{
 		httpServer: httpServer, isDirect: isDirect, reportState: httpServer.ConnState,
 		delegated: newChannelListener(), connections: map[*connection]struct{}{},
 	}
 	if httpServer.TLSConfig != nil {
 		s.tlsConfig = httpServer.TLSConfig.Clone()
-		s.tlsConfig.NextProtos, s.tlsConfig.GetConfigForClient, s.handshakes = []string{"h2", "http/1.1"}, waitForSlot, newHandshakeLimiter(isSaturated)
+		s.tlsConfig.NextProtos, s.tlsConfig.GetConfigForClient, s.handshakes = []string{"h2", "http/1.1"}, waitForSlot, newHandshakeLimiter()
 	}
 	createContext := httpServer.ConnContext
 	httpServer.ConnContext = func(ctx context.Context, stream net.Conn) context.Context {

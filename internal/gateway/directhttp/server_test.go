@@ -62,7 +62,7 @@ func startServer(t *testing.T, httpServer *http.Server) *testServer {
 		defer s.mutex.Unlock()
 		s.states = append(s.states, state)
 	}
-	s.Server = NewServer(httpServer, func(path string) bool { return strings.HasPrefix(path, "/direct") }, func() bool { return true })
+	s.Server = NewServer(httpServer, func(path string) bool { return strings.HasPrefix(path, "/direct") })
 	result := make(chan error)
 	go func() { result <- s.Serve(listener) }()
 	t.Cleanup(func() {

@@ -27,8 +27,6 @@ const (
 	// minQueueFactor times the minimum limit may always wait: about 200 ms of work. The queue is short because each waiting HTTP/1
 	// request makes a client open another connection, which costs about as much as serving it.
 	minQueueFactor = 4
-	// minSaturatedCount requests are a few milliseconds of work.
-	minSaturatedCount = 8
 	// CreditBytes is [overload.Config.Credit].
 	CreditBytes  = 16 << 20
 	usageHistory = time.Minute
@@ -50,9 +48,6 @@ func newIngestLimiter(decodeSlotCount int, memoryBytes int64) *overload.Limiter 
 	}
 	return overload.NewLimiter(config)
 }
-
-// IsSaturated reports whether more requests wait for admission than random arrivals explain.
-func (a *API) IsSaturated() bool { return a.Overload.GetState().WaitingCount >= minSaturatedCount }
 
 // estimateCost returns the bytes of JSON that take as long to decode as the body wire.
 func (f *bodyFormat) estimateCost(wire []byte) int {
