@@ -191,6 +191,48 @@ The scripts in `test/knownbugs/isolation` put the cluster and the driver on one 
 - **A spike to 90% has only 10% of slack,** and gets all of the queueing when the capacity falls by more. Its quiet neighbors held their gate in all six runs.
 - **On a shared CPU the limit never binds.** Beside `awkward` the delay was mostly 30-85 ms with 1-6 MB in flight, against a minimum of 17. A lower minimum was not tried: a noisy disk would then throttle a lone tenant, as the pacer did.
 
+## Figures of this design, before refusals were paced
+
+    [HAPROXY_PORT=18420] PEAK_RATE=0 scripts/isolation.sh --peak-duration 20s --duration 6s --warmup 3s --recovery 3s --check-digests
+
+Disjoint sets of 28 vCPUs on one otherwise idle VM, with two gateways of 2 cores and no pool. The overload had `--recovery 8s`. The capacity was measured before each run for **20 s, not 3 minutes**, and
+varied between 1.70 and 2.79 million events/s, with 10% steal time. So goodput can exceed 100%, and a spike to 90% may not fit. Every run stored each event exactly once.
+
+Semicolons separate runs, and bold misses a gate. The *quiet* tenants are the ten largest, which fare worst, or in an overload those under their fair share. Calm over calm was 0.87-1.46.
+These runs did not judge the freshness target. Earlier ones had a quiet p99 of up to 6.3 s, and [later ones](#where-quiet-requests-wait) up to 3.8 s.
+
+| scenario | HAProxy | quiet p99, ms (429s) | ratio to calm | heavy tenant's share of the spare capacity, % | goodput, %, or the spike's p99 |
+|---|---|---|---|---|---|
+| `in-quota` | no | 97; 190; 43 | 1.21 (0.34-4.38); 1.24 (0.78-1.95); 1.30 (1.06-1.59) | 77; 80; 80 | **4,013; 543**; 125 ms |
+| | yes | 62; 176; 52 | 1.50 (1.03-2.20); 1.01 (0.96-1.08); 1.40 (0.98-1.99) | 80; 70; 79 | 261; **5,089**; 198 ms |
+| `overload-2x` | no | **856 (148); 807 (153); 636 (19)** | 13 (3.1-54); 8.0 (1.9-33); 10 (6.4-15) | | 105; 100; **80** |
+| | yes | **1,350 (2,156); 404 (50)** | 33 (3.8-292); 9.7 (5.1-18) | | 87; 85 |
+
+The whole `in-quota` spike is a share of 80%, and **91**-100% of it was accepted at first try; overload control refuses requests inside a quota too. Latency was normal within 6 s of each overload. One direct overload of 20 s, with a profiler attached for 6 s, had a goodput of only **51%**.
+
+The other scenarios had gateways of 1 core on a busy VM, 1,000 tenants, and two pairs, or one at 4x. Their ratios pool the runs, and calm over calm was 0.65-1.07.
+
+| scenario | HAProxy | quiet p99, ms (429s) | ratio to calm | heavy tenant's share of the spare capacity, % | goodput, %, or the spike's p99 |
+|---|---|---|---|---|---|
+| `two-tenants` | no | 133; **3,041 (516)** | 8.21 (0.46-145) | 80; 79 | 39; 61 ms |
+| | yes | 156; 138 | 3.47 (2.15-5.60) | 80; 79 | 45; 47 ms |
+| `over-capacity` | no | 121; 61; 75 | 2.41 (1.57-3.68) | 108; 151; 101 | 104; 125; 101 |
+| | yes | 76; 223; 72 | 2.22 (1.13-4.34) | 91; 95; 101 | 96; 97; 101 |
+| `over-quota` | no | 118; 55 | 2.13 (1.10-4.12) | Its quota, within 1% | |
+| | yes | 99; 57 | 1.96 (1.30-2.96) | The same | |
+| `overload-4x` | no | 3,292 (39) | 96 | | 38 |
+| | yes | 807 (11) | 21 | | 85 |
+
+At that size, with one core for all query workers, three runs missed the panel gate, with **1.0-2.3** s.
+In a cgroup of 3 CPUs, `overload-2x` had 107% and **554** ms.
+
+The last two scenarios had one gateway of 2 cores among 12 vCPUs with 5-25% steal time, a tmpfs, and `--tenants 1000 --peak-rate 1100000`.
+
+| scenario | three runs |
+|---|---|
+| `awkward` | Quiet p99 **464**; 241; 128 ms, without a 429 |
+| `reconnect-storm` | Every request was accepted, with a p99 of 6-7 s. Latency was normal 8; 9; 9 s after the storm began |
+
 ## Not done
 
 A reservation for a large steady tenant, and writer lag as an input of the limit.
