@@ -94,15 +94,18 @@ func (x *exchange) getHoldPolicy(share float64) worker.HoldPolicy {
 	return worker.HoldPolicy{ExchangeID: x.leases.key.ID, MinBytes: max(x.limits.MinHeldBytes, int64(share*float64(x.limits.MaxLocalBytes)))}
 }
 
-// findEmptiestWorker returns the index of the one of workerNames that holds the fewest bytes.
-func (x *exchange) findEmptiestWorker(workerNames []string) int {
+// sumHeldBytes returns the size of the outputs on each of workerNames.
+func (x *exchange) sumHeldBytes(workerNames []string) []int64 {
 	byteCounts := make([]int64, len(workerNames))
+	if x == nil {
+		return byteCounts
+	}
 	for _, output := range x.outputs {
 		if index := slices.Index(workerNames, output.holder.Name); index >= 0 {
 			byteCounts[index] += output.sumSizes(allPartitions)
 		}
 	}
-	return slices.Index(byteCounts, slices.Min(byteCounts))
+	return byteCounts
 }
 
 // addOutputs adds the outputs of an accepted attempt.

@@ -20,10 +20,14 @@ func isMemoryError(err error) bool {
 
 // taskWindow limits the running tasks of a schedule to as many as fit in memory. Each has its own buffers and its own copy of the
 // groups, whose size is unknown beforehand. So a task that runs out of memory runs again beside fewer others, and the query fails
-// only if a task fails alone. It does no I/O.
+// only if a task fails alone on its worker. It does no I/O.
 type taskWindow struct {
 	schedule           *schedule
 	size, runningCount int
+	// runningCounts has the tasks on each worker.
+	runningCounts []int
+	// isSequential is set once a task has failed in a window of one task for each worker. The window then stays.
+	isSequential bool
 	// reductionCount is the number of times that size was reduced.
 	reductionCount int
 	// failed holds the tasks that wait for another attempt. To the schedule, they are still running.
@@ -35,14 +39,14 @@ type taskWindow struct {
 }
 
 func newTaskWindow(schedule *schedule) *taskWindow {
-	return &taskWindow{schedule: schedule, size: maxTasks, readWindow: schedule.byteWindow}
+	return &taskWindow{schedule: schedule, size: maxTasks, runningCounts: make([]int, len(schedule.workerNames)), readWindow: schedule.byteWindow}
 }
 
 type windowedTask struct {
 	*scheduledTask
-	// isAlone is set if no other task runs beside this one.
-	isRetry, isAlone bool
-	reductionCount   int
+	// isAlone is set if no other task runs on its worker.
+	isAlone        bool
+	reductionCount int
 }
 
 // startTask returns the next task, if one can start now. If none can while runningCount is 0, the schedule is complete.
@@ -50,14 +54,24 @@ func (w *taskWindow) startTask(neededRange plan.TimeRange) (task windowedTask, e
 	if w.runningCount >= w.size {
 		return task, false
 	}
-	task = windowedTask{isRetry: len(w.failed) > 0, isAlone: w.size == 1, reductionCount: w.reductionCount}
-	if task.isRetry {
+	task = windowedTask{isAlone: w.isSequential, reductionCount: w.reductionCount}
+	if len(w.failed) > 0 {
 		task.scheduledTask, w.failed = w.failed[0], w.failed[1:]
 	} else if task.scheduledTask = w.schedule.startTask(neededRange); task.scheduledTask == nil {
 		return task, false
 	}
 	w.runningCount++
 	return task, true
+}
+
+// chooseWorker returns the index of a worker with the fewest tasks, and of those the one with the fewest of heldBytes.
+func (w *taskWindow) chooseWorker(heldBytes []int64) (chosen int) {
+	for index, count := range w.runningCounts {
+		if count < w.runningCounts[chosen] || count == w.runningCounts[chosen] && heldBytes[index] < heldBytes[chosen] {
+			chosen = index
+		}
+	}
+	return chosen
 }
 
 func (w *taskWindow) finishTask(task windowedTask, result *worker.Result) {
@@ -68,8 +82,7 @@ func (w *taskWindow) finishTask(task windowedTask, result *worker.Result) {
 		w.finishedBytes, w.readBytes = w.finishedBytes+task.byteCount, w.readBytes+result.Stats.Scan.BytesRead
 		w.schedule.byteWindow = w.readWindow * min(max(w.finishedBytes/max(w.readBytes, 1), 1), maxByteWindowFactor)
 	}
-	// A window of one stays, since its tasks scan few row groups at once, and their success says nothing about others.
-	if w.size > 1 && task.reductionCount == w.reductionCount {
+	if !w.isSequential && task.reductionCount == w.reductionCount {
 		w.size = min(w.size+1, maxTasks)
 	}
 }
@@ -77,7 +90,9 @@ func (w *taskWindow) finishTask(task windowedTask, result *worker.Result) {
 // retryTask queues a task that ran out of memory. Tasks that started together reduce the window once.
 func (w *taskWindow) retryTask(task windowedTask) {
 	if task.reductionCount == w.reductionCount {
-		w.size, w.reductionCount = max(w.runningCount/windowDivisor, 1), w.reductionCount+1
+		workerCount := len(w.runningCounts)
+		w.isSequential = w.size <= workerCount+workerCount/2
+		w.size, w.reductionCount = max(min(w.runningCount, w.size)/windowDivisor, workerCount), w.reductionCount+1
 	}
 	w.runningCount--
 	w.failed = append(w.failed, task.scheduledTask)

@@ -48,10 +48,12 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 		partialTimer := e.scanProgress.publishIfDue(ctx)
 		for task, exists := window.startTask(neededRange); exists; {
 			outcome := &scanOutcome{task: task, workerIndex: task.workerIndex}
-			if task.isRetry && e.exchange.hasOutputs() {
-				outcome.workerIndex = e.exchange.findEmptiestWorker(schedule.workerNames)
+			isShortOfMemory := task.reductionCount > 0
+			if isShortOfMemory {
+				outcome.workerIndex = window.chooseWorker(e.exchange.sumHeldBytes(schedule.workerNames))
 			}
-			outcome.workerIndex = loads.placeTask(outcome.workerIndex, task.byteCount, !e.isRepeated && !task.isRetry && !task.isProbe)
+			outcome.workerIndex = loads.placeTask(outcome.workerIndex, task.byteCount, !e.isRepeated && !isShortOfMemory && !task.isProbe)
+			window.runningCounts[outcome.workerIndex]++
 			scan := worker.Task{
 				Files: task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: task.isProbe, NoReadCache: e.request.NoReadCache,
 				LowMemory: task.isAlone, BytesPerWorker: schedule.bytesPerWorker, Hold: e.exchange.getHoldPolicy(float64(sumSizes(task.files)) / float64(totalBytes)),
@@ -78,6 +80,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 		case <-partialTimer:
 		case outcome := <-outcomes:
 			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
+			window.runningCounts[outcome.workerIndex]--
 			if err := e.finishScan(ctx, window, outcome); err != nil {
 				return err
 			}

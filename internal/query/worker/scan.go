@@ -32,9 +32,6 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
 		reader.isSliced = len(p.Grid) > 0
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
-		if scan.rowGroupBytes = waitingScanBytes; task.LowMemory {
-			scan.rowGroupBytes = scanMemoryBytes
-		}
 		partial, stats, err := scan.run(ctx)
 		if err == nil && task.IsProbe {
 			task.NeededRange = scan.neededRange
@@ -79,8 +76,6 @@ type fileScan struct {
 	isProbe, isEager bool
 	// idleTables holds those of tables that no scanner has borrowed.
 	idleTables chan *scanner
-	// rowGroupBytes is the memory assumed for a row group in progress.
-	rowGroupBytes int64
 	// turn is nil for a scan that may stop early.
 	turn   *fileTurn
 	tables []*scanner
@@ -212,7 +207,7 @@ func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int, expectsM
 	group := s.reader.query.newLazyGroup(len(rowGroups), s.maxScanners)
 	s.reader.decodingGroups = append(s.reader.decodingGroups, group)
 	return group.runItems(ctx, func(ctx context.Context, position int) error {
-		release, err := s.acquireScanSlot(ctx, s.rowGroupBytes)
+		release, err := s.acquireScanSlot(ctx, waitingScanBytes)
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ type Task struct {
 	BytesPerWorker int64
 	// NoReadCache bypasses the footer and byte range caches.
 	NoReadCache bool
-	// LowMemory trades speed for memory: few files and row groups are in progress at once.
+	// LowMemory scans one row group at a time, so that the memory of the task does not depend on timing.
 	LowMemory bool
 	// IsRefresh reports that the task adds the new events of a repeated query, for which a client waits.
 	IsRefresh bool
@@ -78,7 +78,7 @@ func sumSizes(partials []queryresult.Partial) (byteCount int64) {
 // getParallelism returns how many files of the task, and how many row groups of one file, may be in progress.
 func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
 	if t.LowMemory {
-		return 4, 2
+		return 1, 1
 	}
 	return 64, maxFileScans
 }

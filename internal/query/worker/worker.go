@@ -45,7 +45,7 @@ const (
 	// two columns, a row group spends about 25 times as long waiting for the object store as computing.
 	scansPerCPUSlot = 32
 	maxTenantScans  = maxTenantReads
-	// scanMemoryBytes is the memory assumed for a scan that computes, and waitingScanBytes for one that waits for its read, as most do.
+	// scanMemoryBytes is the memory assumed for the largest file that is read whole, and waitingScanBytes for a row group, most of which wait for reads.
 	// They keep the parallelism of a query from using up its memory limit.
 	scanMemoryBytes, waitingScanBytes = 32 << 20, vector.MaxWorkspaceSize
 )
