@@ -33,7 +33,7 @@ has read anyway, and the result cache keeps those bits. A file counts as a whole
 |---|---|
 | Embed another SQL engine for the outer query | Its types, functions and NULL rules would differ from those of the inner query |
 | Write inner results as a segment, and scan that | Segments hold neither times nor intervals in fields |
-| Exchange rows between workers | Needed only for joins of raw tables, which an investigation rarely wants |
+| Exchange rows between workers | Needed only for joins of raw tables. It was [added later](partitioned-merges.md) |
 | **Stages at the coordinator** | Chosen |
 
 A statement compiles to numbered stages. One that scans is an ordinary plan, with its pruning and result cache. Any other feeds boxed columns to the same

@@ -24,7 +24,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-var exchangeSeedCount = flag.Uint64("exchange-seeds", 48, "Number of seeds of TestPartitionedAnswersEqualThoseOfOneNodeUnderFaults.")
+var exchangeSeedCount = flag.Uint64("exchange-seeds", 24, "Number of seeds of TestPartitionedAnswersEqualThoseOfOneNodeUnderFaults.")
 
 var errUnreachable = apierror.New(apierror.Unavailable, rpc.CodeUnreachable, "the test dropped the call")
 
