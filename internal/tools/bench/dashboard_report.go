@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -16,9 +17,13 @@ const largeTenantRate = 1000
 
 type panelSample struct {
 	sample
-	window                   time.Duration
-	table                    tenant.Table
-	rowsScanned, objectReads int64
+	window time.Duration
+	table  tenant.Table
+	stats  api.QueryStats
+}
+
+func (s *panelSample) isMissed() bool {
+	return s.hasFailed || s.latency > maxPanelLatency*time.Millisecond
 }
 
 func (t *Tenant) addPanelSample(s panelSample) {
@@ -58,11 +63,11 @@ func (g panelGroups) addSample(s panelSample, eventCounts map[tenant.Table]int64
 			g[name] = &PanelGroup{window: window}
 		}
 		group := g[name]
-		if group.samples = append(group.samples, s.sample); s.hasFailed || s.latency > maxPanelLatency*time.Millisecond {
+		if group.samples = append(group.samples, s.sample); s.isMissed() {
 			group.MissCount++
 		}
 		if !s.hasFailed {
-			group.RowsScanned, group.ObjectReads = group.RowsScanned+s.rowsScanned, group.ObjectReads+s.objectReads
+			group.RowsScanned, group.ObjectReads = group.RowsScanned+s.stats.RowsScanned, group.ObjectReads+s.stats.ObjectReads
 			group.NewRows += float64(eventCounts[s.table]) * refreshInterval.Seconds() / period.Seconds()
 		}
 	}

@@ -114,7 +114,7 @@ func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int
 					stats, err = d.queryPanel(ctx, board, p, scheduled, scheduled.Add(-promisedFreshness))
 					inFlight.Release(1)
 				}
-				board.tenant.addPanelSample(panelSample{newSample(scheduled, err), board.window, p.table, stats.RowsScanned, stats.ObjectReads})
+				board.tenant.addPanelSample(panelSample{newSample(scheduled, err), board.window, p.table, stats})
 			})
 		}
 	}

@@ -115,7 +115,7 @@ func (j *mainJob) buildReport(start time.Time, duration time.Duration) *Report {
 		report.Intervals = append(report.Intervals, interval)
 	}
 	if j.disturbances != nil {
-		report.Checks = j.disturbances.judge(j.tenants)
+		report.Checks, report.Time = j.disturbances.judge(j.tenants), j.buildTimeReport(start, report.Ingest.Count)
 	}
 	return report
 }

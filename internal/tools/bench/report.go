@@ -73,6 +73,8 @@ type Report struct {
 	Searches Distribution `json:"searches,omitzero"`
 	// PanelGroups divides Panels by the length of the window, and again by the tenant's traffic.
 	PanelGroups map[string]*PanelGroup `json:"panel_groups,omitempty"`
+	// Time says where the time of the requests went.
+	Time *TimeReport `json:"time,omitempty"`
 	// Checks judges the periods of --disturbances.
 	Checks []Check `json:"checks,omitempty"`
 	// Peer is the report of another system under the same ingest load.
@@ -151,6 +153,9 @@ func (r *Report) Print(output io.Writer) {
 	r.printCrossZoneBytes(output)
 	if r.Peer != nil {
 		r.printPeer(output)
+	}
+	if r.Time != nil {
+		r.Time.print(output)
 	}
 	printChecks(output, r.Checks)
 	printViolations(output, r.Violations)

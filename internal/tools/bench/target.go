@@ -48,6 +48,8 @@ func LoadTarget(directory string) (target Target, err error) {
 type CPUReading struct {
 	Role                               string
 	StartTime, Seconds, CrossZoneBytes float64
+	// StageSeconds is the time of a gateway's acknowledged requests, in the order of ingestStages.
+	StageSeconds [len(ingestStages)]float64
 }
 
 // ReadCPU returns a reading for each of t.Nodes, from its metrics.
@@ -74,6 +76,9 @@ func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
 			readings[index] = CPUReading{
 				Role: n.Role, StartTime: samples["process_start_time_seconds"], Seconds: samples["process_cpu_seconds_total"],
 				CrossZoneBytes: samples["zorvane_cross_zone_bytes_total"],
+			}
+			for stageIndex, stage := range ingestStages {
+				readings[index].StageSeconds[stageIndex] = samples[fmt.Sprintf("zorvane_gateway_ingest_stage_seconds_total{stage=%q}", stage)]
 			}
 			return nil
 		})
