@@ -285,11 +285,16 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 func omitColumnStrings(name string, constants []*value.Value, arguments []*Expression) []*value.Value {
 	constants = slices.Clone(constants)
 	for index, argument := range arguments {
-		if (name == "=" || name == "!=" || name == "in") && argument.isDeclared && argument.Constant.Kind == value.String {
+		if isColumnString(name, argument) {
 			constants[index] = nil
 		}
 	}
 	return constants
+}
+
+// isColumnString reports whether omitColumnStrings omits argument from a call of the function name.
+func isColumnString(name string, argument *Expression) bool {
+	return argument.isDeclared && argument.Constant.Kind == value.String && (name == "=" || name == "!=" || name == "in")
 }
 
 func (b *binder) foldCall(kernel *function.Kernel, constants []*value.Value, offset int) *Expression {

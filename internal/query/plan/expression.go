@@ -120,7 +120,13 @@ func (e *Expression) seal() *Expression {
 			argument.staticType == function.Duration && e.staticType == function.Boolean
 	}
 	data := binary.AppendUvarint(append(make([]byte, 0, 128), byte(e.Operation)), uint64(e.Index))
-	e.digest = sha256.Sum256(append(appendDigests(e.Constant.AppendEncoded(data), e.Arguments...), e.Name...))
+	data = append(appendDigests(e.Constant.AppendEncoded(data), e.Arguments...), e.Name...)
+	for index, argument := range e.Arguments {
+		if isColumnString(e.Name, argument) { // The kernel differs from that for an equal literal.
+			data = binary.AppendUvarint(append(data, 0), uint64(index))
+		}
+	}
+	e.digest = sha256.Sum256(data)
 	return e
 }
 
