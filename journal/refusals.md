@@ -16,7 +16,7 @@ Every gain in decoding raises ρ.
 `zorvane bench`, one pair of blocks of 7-14 s, and a gateway on one vCPU. *Fake queue* means that the gateway acknowledged appends itself after 20 ms, so that four vCPUs sufficed.
 **Every figure is one run, on a VM whose other vCPUs were overloaded.** One build gave 55% and 77% in consecutive runs, so only large differences are established. A second VM ran four clusters at once, and was no steadier.
 Four of its runs, one of them without pacing, reported one violation each, whose text was not kept. They took about as long as a timeout that stopped eight others, and a stopped check counts as a violation.
-The same overloads passed the check on the first VM. The fourth, `over-capacity`, had 77% with pacing from 5%, and was not repeated.
+The same scenarios passed the check on the first VM.
 
 ## Each change
 
@@ -49,7 +49,7 @@ In a bounded pool that tenants share, it takes connections from the quiet ones.
 | design | outcome |
 |---|---|
 | One share of 20% for all connections | At 4x, 88% of the refusals waited and the shared pool was exhausted: 45% and 3,494 ms, against 55-77% without pacing |
-| 5% for connections that no accepted tenant shares, and 35% for the others | Floods were contained, but 2x started it too: 50-73%, against 87% without pacing |
+| 5% for connections that no accepted tenant shares, and 35% for the others | Floods were contained, but 2x started it too: 50-73%, against 87% without pacing. `over-capacity` had 77%, and 89% with the final design |
 | 20%, at an estimated 50 µs for an HTTP/2 refusal | A flood over TLS saturated the gateway below the threshold. Such a refusal takes 90-130 µs |
 | **20% and 35%, then 2% while any refusal waits, with 100 µs for HTTP/2 and 150 µs for a new connection** | Chosen |
 
