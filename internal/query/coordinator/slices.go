@@ -107,7 +107,8 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 	request := timeslice.Request{
 		Tenant: e.request.Tenant, Plan: e.plan, AllowStale: e.request.AllowStale, MinSnapshot: e.request.MinSnapshot, Snapshot: snapshot,
 		Scan: template.scanJob, ExpectFiles: e.progress.expectFiles,
-		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: waitingPerSlot * (limits.QueryConcurrency + 1),
+		// All queries that fit in the slots and their queue may wait for one update.
+		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: limits.QueryConcurrency + waitingPerSlot*(limits.QueryConcurrency+1),
 	}
 	if e.publishesPartials() {
 		request.Preview = func(covered plan.TimeRange, partials []queryresult.Partial) { e.previewSlices(ctx, covered, partials) }

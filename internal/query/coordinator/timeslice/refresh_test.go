@@ -261,7 +261,7 @@ func TestUnalignedStartSkipsRowGroupsThatOnlyALateEventExtends(t *testing.T) {
 func TestWaitingRefreshesHoldNoSlotAndTheOldestAreSuperseded(t *testing.T) {
 	timeslice.SetFirstStepRowCount(t, 100)
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
-		const maxWaiterCount, refreshCount = 16, 20
+		const maxWaiterCount, refreshCount = 17, 20
 		newLimitedRequest := func(sql string) *queryclient.Request {
 			request := newRequest(sql, 5*time.Hour)
 			request.Tenant.Limits.QueryConcurrency, request.NoReadCache = 1, true
