@@ -26,6 +26,10 @@ func runIsolationScenario(t *testing.T, cpuIndexes []int, gatePattern string, fl
 	// On one CPU, the TLS handshakes of the driver's connections alone miss the gates.
 	d.environment["URL"] = "http://" + d.getAddress("gateway-0/api")
 	d.admin = client.New(client.Config{URLs: []string{d.environment["URL"]}, Token: devclustertest.AdminToken})
+	reportScenarioGates(t, d, cpuIndexes, gatePattern, flags...)
+}
+
+func reportScenarioGates(t *testing.T, d *smallDeployment, cpuIndexes []int, gatePattern string, flags ...string) {
 	d.cpuList = selectCPUs(t, cpuIndexes)
 	d.startAllNodes()
 	// The command exits with 1 if it misses a gate.
@@ -78,4 +82,17 @@ func TestKnownBugIsolationBesideSpikeInsideQuota(t *testing.T) {
 // The control sends only trickling bodies.
 func TestKnownBugIsolationBesideLargeRequests(t *testing.T) {
 	runIsolationScenario(t, []int{4}, "ingest p99, ms|429s", append([]string{"--scenario", "awkward", "--peak-rate", "60000"}, selectByTrigger(nil, []string{"--awkward", "trickle"})...)...)
+}
+
+// As at twice the capacity, with a goodput of 65%.
+func TestKnownBugIsolationAtFourTimesTheCapacity(t *testing.T) {
+	runIsolationScenario(t, []int{5, 6}, "under share|goodput", append([]string{"--scenario", "overload-4x"}, selectByTrigger(nil, controlCapacityFlags)...)...)
+}
+
+// A tenant over its quota ignores Retry-After on hundreds of new TLS connections. The others must keep an ingest p99 of 300 ms.
+// The control has few requests in flight.
+func TestKnownBugIsolationBesideAFloodOverTLS(t *testing.T) {
+	d := newSmallDeployment(t, nil, map[string]string{"MAX_DATA_BYTES": fmt.Sprint(256 << 20)})
+	flags := []string{"--scenario", "over-quota", "--peak-rate", "60000", "--spike-rate", "1000000"}
+	reportScenarioGates(t, d, []int{7}, "ingest p99, ms|429s", append(flags, selectByTrigger(nil, []string{"--spike-in-flight", "2"})...)...)
 }
