@@ -73,7 +73,7 @@ Three alternating runs on four cores of a busy machine. The allocation counts ar
 
 ## Varint readers
 
-There were six. `platform/varint.Cursor` now serves the files' footers and chunks, the queue's messages and the metastore's values, which all
+There were six. `platform/varint.Cursor` now serves the files' footers and chunks, the queue's messages, the catalog's listings and the metastore's values, which all
 return zeros after a failure and check once. Two stay. The queue record's reader keeps an offset into one buffer, which its branch-free loop
 over whole columns needs. The reader of partial results aborts the query instead, and charges each read to the query's meter.
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
+	"github.com/zorvane/zorvane/internal/platform/varint"
 )
 
 // A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
@@ -165,8 +166,8 @@ func ReadListing(input io.Reader) (*Listing, error) {
 
 // AppendFrameFiles appends the files of frame, a result of [ListEncoder.EncodeFiles]. They share its memory.
 func AppendFrameFiles(files []File, frame []byte) ([]File, error) {
-	d := &listDecoder{rest: frame[frameHeaderSize:]}
-	start, count := len(files), d.readBounded(len(frame))
+	d := &listDecoder{Cursor: varint.Cursor{Rest: frame[frameHeaderSize:]}}
+	start, count := len(files), d.ReadCount(len(frame))
 	files = slices.Grow(files, count)[:start+count]
 	return files, d.readRecords(files[start:])
 }
@@ -177,10 +178,10 @@ func readFiles(input io.Reader, files []File) (err error) {
 	decoders.SetLimit(maxFrameDecoders)
 	for len(files) > 0 && err == nil {
 		d := &listDecoder{}
-		if d.rest, err = readFrame(input); err != nil {
+		if d.Rest, err = readFrame(input); err != nil {
 			break
 		}
-		decoded := files[:d.readBounded(len(files))]
+		decoded := files[:d.ReadCount(len(files))]
 		if files = files[len(decoded):]; len(files) == 0 || len(decoded) == 0 {
 			err = d.readRecords(decoded)
 		} else {
@@ -205,11 +206,10 @@ func readFrame(input io.Reader) ([]byte, error) {
 	return payload, err
 }
 
-// listDecoder reads one frame of file records. After a malformed field, err is set and every read returns zero.
+// listDecoder reads one frame of file records.
 type listDecoder struct {
-	rest          []byte
+	varint.Cursor
 	locationLists [][]string
-	err           error
 }
 
 func (d *listDecoder) readRecords(files []File) error {
@@ -218,22 +218,25 @@ func (d *listDecoder) readRecords(files []File) error {
 		d.readFile(&files[index], previous)
 		previous = &files[index]
 	}
-	return d.err
+	if d.Failed {
+		return errors.New("file record is malformed")
+	}
+	return nil
 }
 
 func (d *listDecoder) readFile(file, previous *File) {
-	file.Offset, file.Size, file.FooterSize, file.RowCount = d.readVarint(), d.readVarint(), d.readVarint(), d.readVarint()
-	file.MinTime = previous.MinTime + d.readVarint()
-	file.MaxTime = file.MinTime + d.readVarint()
-	file.Revision = previous.Revision + d.readVarint()
-	file.NewestRevision = file.Revision - d.readVarint()
-	file.OldestRevision = file.NewestRevision - d.readVarint()
-	file.Checksum = uint32(d.readVarint())
+	file.Offset, file.Size, file.FooterSize, file.RowCount = d.ReadInt64(), d.ReadInt64(), d.ReadInt64(), d.ReadInt64()
+	file.MinTime = previous.MinTime + d.ReadInt64()
+	file.MaxTime = file.MinTime + d.ReadInt64()
+	file.Revision = previous.Revision + d.ReadInt64()
+	file.NewestRevision = file.Revision - d.ReadInt64()
+	file.OldestRevision = file.NewestRevision - d.ReadInt64()
+	file.Checksum = uint32(d.ReadInt64())
 	file.Object = d.readString()
-	number := d.readBounded(len(d.locationLists))
+	number := d.ReadCount(len(d.locationLists))
 	if number == len(d.locationLists) {
 		var locations []string
-		for range d.readBounded(len(d.rest)) {
+		for range d.ReadCount(len(d.Rest)) {
 			locations = append(locations, d.readString())
 		}
 		d.locationLists = append(d.locationLists, locations)
@@ -241,40 +244,7 @@ func (d *listDecoder) readFile(file, previous *File) {
 	file.Locations = d.locationLists[number]
 }
 
-func (d *listDecoder) setMalformed() {
-	if d.rest = nil; d.err == nil {
-		d.err = errors.New("file record is malformed")
-	}
-}
-
-func (d *listDecoder) readVarint() int64 {
-	value, size := binary.Varint(d.rest)
-	if size <= 0 {
-		d.setMalformed()
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return value
-}
-
-// readBounded reads a uvarint of at most limit.
-func (d *listDecoder) readBounded(limit int) int {
-	value, size := binary.Uvarint(d.rest)
-	if size <= 0 || value > uint64(limit) {
-		d.setMalformed()
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return int(value)
-}
-
 func (d *listDecoder) readString() string {
-	size := d.readBounded(len(d.rest))
-	if size > len(d.rest) {
-		d.setMalformed()
-		return ""
-	}
-	text := unsafe.String(unsafe.SliceData(d.rest), size) //nolint:gosec // A frame is never modified after it is read.
-	d.rest = d.rest[size:]
-	return text
+	text := d.ReadBytes()
+	return unsafe.String(unsafe.SliceData(text), len(text)) //nolint:gosec // A frame is never modified after it is read.
 }
