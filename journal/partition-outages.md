@@ -30,7 +30,7 @@ What remains:
 
 - A gateway that is lost together with the two members takes the knowledge with it. No design can do without it, unless an acknowledgement waits for a fourth node.
 - A gateway without a lease may be cut off and accept events, so it counts until it is removed.
-- A new gateway that acknowledges an event before it has registered is not asked. It is not ready then.
+- A gateway without a record, which acknowledges an event before it has registered, is not asked. One whose record says that it has stopped [counts](bugs/stopped-gateway-hides-records.md).
 
 ## Expiry
 

@@ -23,7 +23,7 @@ const fallbackDelay = 500 * time.Millisecond
 
 // BacklogReader is a [Sources.Queue] with which a partition without a quorum delays only the tenants that have records in it. If a
 // partition does not answer, its backlog is the last one that was read, plus what every gateway has acknowledged since. That fails if
-// one of them is down or has restarted. Once the partition drains, the result is final and is stored.
+// one of them is down or has started since. Once the partition drains, the result is final and is stored.
 //
 // Such a backlog omits the records that no gateway has acknowledged. They matter only as winners of claims, so the records that a
 // writer may have claimed count for every tenant.
@@ -69,9 +69,9 @@ type observedPartition struct {
 type observation struct {
 	backlog   queue.Backlog
 	startTime time.Time
-	// view is from before the call. laterGateways has the time at which each other gateway was first seen running.
-	view          *clusterview.View
-	laterGateways map[string]time.Time
+	// view is from before the call. gateways has the names of those in it, and in each view of a later fallback.
+	view     *clusterview.View
+	gateways []string
 }
 
 type backlogResult struct {
@@ -204,7 +204,7 @@ func (r *BacklogReader) findTenants(ctx context.Context, p *observedPartition, i
 	}
 	r.mutex.Lock()
 	final, last := p.final, p.last
-	runningTimes := last.listGatewaysLocked(view)
+	gateways := last.listGatewaysLocked(view)
 	r.mutex.Unlock()
 	// A restore can make the partition active again.
 	if partition, _ := view.GetPartition(id); partition.State == clusterview.PartitionDraining {
@@ -225,7 +225,7 @@ func (r *BacklogReader) findTenants(ctx context.Context, p *observedPartition, i
 	for _, end := range last.backlog.TenantEnds {
 		tenants.Ends[end.TenantHash] = end.Offset
 	}
-	responses, err := r.callGateways(ctx, view, runningTimes, &TenantsRequest{Partition: id, CommittedOffset: committedOffset})
+	responses, err := r.callGateways(ctx, view, gateways, last.startTime, &TenantsRequest{Partition: id, CommittedOffset: committedOffset})
 	if err != nil {
 		return nil, err
 	}
@@ -247,30 +247,22 @@ func (r *BacklogReader) setFinal(p *observedPartition, tenants *clusterview.Part
 	p.final = tenants
 }
 
-// listGatewaysLocked returns each gateway that may have acknowledged a record since o, and the time since which its process must have
-// run. One without a lease counts, because it may be cut off and still accept events. o can be nil.
-func (o *observation) listGatewaysLocked(view *clusterview.View) map[string]time.Time {
+// listGatewaysLocked returns each gateway that may have acknowledged a record since o. One that is stopped or has no lease counts,
+// because a gateway accepts events without the metastore, also after a start. o can be nil.
+func (o *observation) listGatewaysLocked(view *clusterview.View) []string {
 	if o == nil {
 		return nil
 	}
-	runningTimes := map[string]time.Time{}
-	for _, gateway := range o.view.ListNodes(clusterview.GatewayRole) {
-		if !gateway.IsStopped {
-			runningTimes[gateway.Name] = o.startTime
+	for _, gateway := range slices.Concat(o.view.ListNodes(clusterview.GatewayRole), view.ListNodes(clusterview.GatewayRole)) {
+		if !slices.Contains(o.gateways, gateway.Name) {
+			o.gateways = append(o.gateways, gateway.Name)
 		}
 	}
-	maps.Copy(runningTimes, o.laterGateways)
-	for _, gateway := range view.ListNodes(clusterview.GatewayRole) {
-		if _, isKnown := runningTimes[gateway.Name]; !isKnown && !gateway.IsStopped {
-			runningTimes[gateway.Name] = time.Now()
-		}
-	}
-	o.laterGateways = runningTimes
-	return runningTimes
+	return slices.Clone(o.gateways)
 }
 
-func (r *BacklogReader) callGateways(ctx context.Context, view *clusterview.View, runningTimes map[string]time.Time, request *TenantsRequest) ([]*TenantsResponse, error) {
-	names := slices.Collect(maps.Keys(runningTimes))
+// callGateways fails unless the process of each gateway in names has run since startTime. A later one can follow one that never registered.
+func (r *BacklogReader) callGateways(ctx context.Context, view *clusterview.View, names []string, startTime time.Time, request *TenantsRequest) ([]*TenantsResponse, error) {
 	responses := make([]*TenantsResponse, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, name := range names {
@@ -279,8 +271,8 @@ func (r *BacklogReader) callGateways(ctx context.Context, view *clusterview.View
 			if !gateway.IsLive {
 				return fmt.Errorf("gateway %s is down", name)
 			}
-			if responses[index], err = r.listTenants(ctx, gateway.URL, request); err == nil && responses[index].Uptime < clock.GetMaxElapsedTime(runningTimes[name]) {
-				err = fmt.Errorf("gateway %s has restarted", name)
+			if responses[index], err = r.listTenants(ctx, gateway.URL, request); err == nil && responses[index].Uptime < clock.GetMaxElapsedTime(startTime) {
+				err = fmt.Errorf("gateway %s has started since the last answer of the partition", name)
 			}
 			return err
 		})

@@ -209,6 +209,35 @@ func TestEveryTenantIsDelayedIfAnAcknowledgementMayBeUnknown(t *testing.T) {
 	}
 }
 
+// A gateway that starts from its data directory without a metadata quorum acknowledges records before it registers.
+func TestEveryTenantIsDelayedIfAnUnregisteredGatewayMayHaveAcknowledged(t *testing.T) {
+	live := clusterview.Node{Name: "gateway-1", URL: "gateway-1", Role: clusterview.GatewayRole, IsLive: true}
+	stopped := clusterview.Node{Name: "gateway-1", URL: "gateway-1", Role: clusterview.GatewayRole, IsStopped: true}
+	for name, records := range map[string]struct{ before, after []clusterview.Node }{
+		"it is still marked as stopped":      {before: []clusterview.Node{stopped}, after: []clusterview.Node{stopped}},
+		"it registers after another restart": {before: []clusterview.Node{stopped}, after: []clusterview.Node{live}},
+		"its record had expired":             {after: []clusterview.Node{live}},
+		"it has registered and stopped":      {after: []clusterview.Node{stopped}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newOutageModel(t)
+				m.nodes = slices.Concat(m.nodes[:1], records.before)
+				tracker := m.startCatalog()
+				tracker.recordWatermark(t.Context())
+				time.Sleep(time.Second)
+				m.send("gateway-1", 0, "unseen")
+				m.update(func() {
+					m.gateways["gateway-1"] = NewAppendLog(m, m)
+					m.nodes, m.isDown = slices.Concat(m.nodes[:1], records.after), true
+				})
+				time.Sleep(time.Second)
+				require.Empty(t, m.listCurrentTenants(tracker, "unseen"))
+			})
+		})
+	}
+}
+
 func TestAppendLogForgetsTrimmedTenants(t *testing.T) {
 	log := NewAppendLog(nil, newModel(1))
 	const tenantCount, untrimmedCount = 10 * minPruneCount, 10
