@@ -16,7 +16,8 @@ import (
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
-// codeSnapshotCompacted means that a compaction has mixed events of the statement's snapshot with newer ones between two listings.
+// codeSnapshotCompacted means that between two listings a compaction has mixed events of the statement's snapshot with newer ones,
+// or retention has removed or returned events.
 const codeSnapshotCompacted = "snapshot_compacted"
 
 // stagedExecution runs the stages of a statement one after another.
@@ -91,6 +92,9 @@ func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan) (*c
 		return nil, err
 	}
 	snapshot := cmp.Or(s.snapshot, listing.Snapshot)
+	if history := listing.History; listing.Snapshot > snapshot && (history.Epoch > snapshot || history.FindExpiredRevision(snapshot) > 0) {
+		return nil, apierror.New(apierror.Unavailable, codeSnapshotCompacted, "events of snapshot %d may have expired or returned while the query listed its files", snapshot)
+	}
 	s.snapshot, listing.Snapshot = snapshot, snapshot
 	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return file.OldestRevision > snapshot })
 	if slices.ContainsFunc(listing.Files, func(file catalogclient.File) bool { return file.NewestRevision > snapshot }) {

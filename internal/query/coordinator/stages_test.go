@@ -168,6 +168,28 @@ func TestStagesReadOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestStagesReadOneSnapshotWhileRetentionRemovesOrReturnsFiles(t *testing.T) {
+	for _, returnsFile := range []bool{false, true} {
+		storage, _ := createStorage(t, tinyFile, tinyFile)
+		file, changeTable := storage.GetFiles(logs)[0], storage.ExpireFile
+		if returnsFile {
+			storage.ExpireFile(logs, file)
+			changeTable = storage.AddFile
+		}
+		listingCount := 0
+		storage.AfterList = func(context.Context) error {
+			if listingCount++; listingCount == 1 {
+				changeTable(logs, file)
+			}
+			return nil
+		}
+		request := newRequest("SELECT count(*) - (SELECT count(*) FROM logs) FROM logs")
+		request.NoCache = true
+		response := runQuery(t, coordinatortest.NewCluster(storage, 1, defaultConfig), request)
+		assert.JSONEq(t, "[[0]]", string(response.Result.Rows), "returnsFile = %v", returnsFile)
+	}
+}
+
 func TestStagesHaveLimits(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile)
 	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
