@@ -87,7 +87,10 @@ func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan) (lastE
 			relocations[index] = Relocation{Object: planned.entry.Object, Locations: planned.locations}
 		}
 		if err := r.References.UpdateLocations(ctx, relocations); err != nil {
-			return err
+			if lastError = err; ctx.Err() != nil {
+				break
+			}
+			continue // The packs of a lost manifest fail in every inventory, and must not keep the later batches from being copied.
 		}
 		r.Metrics.RepairedObjects.Add(float64(len(batch)))
 		for _, planned := range batch {

@@ -1,6 +1,7 @@
 package sealing_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,12 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
+	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/tools/directload"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
@@ -177,6 +182,43 @@ func TestManifestsAndSealedPacksAreRepairedAndScrubbed(t *testing.T) {
 		return !slices.ContainsFunc(slices.Concat(c.ListFiles(first), c.ListFiles(second)), func(file catalogclient.File) bool { return slices.Contains(file.Locations, dead) })
 	})
 	require.Equal(t, []int64{1, 3}, c.ReadIDs(first))
+}
+
+// The controller still knows the packs of a manifest that is lost during its term, but cannot record their new locations.
+func TestLostManifestDoesNotStopTheRepairOfOtherPacks(t *testing.T) {
+	c, first, second := startSealingCluster(t)
+	loader, err := directload.NewLoader(t.Context(), c.Metastore)
+	require.NoError(t, err)
+	data := []byte("the bytes of a file")
+	addPacks := func(stream packmeta.Stream, count int) (packs []*packmeta.Pack) {
+		for range count {
+			pack := loader.NewPack(stream, segment.Info{Size: int64(len(data)), FooterSize: 1, Checksum: crc32c.Checksum(data), RowCount: 1})
+			pack.Locations = c.Objects.Locations()[:2]
+			for _, location := range pack.Locations {
+				require.NoError(t, c.GetBackend(location).Put(t.Context(), pack.Object, bytes.NewReader(data), pack.Size, crc32c.Checksum(data)))
+			}
+			packs = append(packs, pack)
+		}
+		require.NoError(t, loader.AddEntries(t.Context(), packs))
+		return packs
+	}
+	addPacks(first, swap.MaxEntryCount+128) // They exceed one batch of repairs.
+	otherPacks := addPacks(second, 64)
+	loader.Resign()
+	c.StartCatalog()
+	c.WaitUntil("every final entry is sealed", func() bool { return len(listEntries(t, c, packmeta.TierFinal)) == 0 })
+	storagetest.WaitForInventories(c)
+
+	for _, sealed := range listEntries(t, c, packmeta.TierManifest) {
+		if sealed.Segments[0].Stream() == first {
+			require.NoError(t, c.Objects.Delete(t.Context(), sealed.Object, c.Objects.Locations()...))
+		}
+	}
+	c.Backends[0].SetHook(func(context.Context, objstoretest.Operation, string) error { return errors.New("connection refused") })
+	c.WaitUntil("each pack of the intact manifest has a second reachable copy", func() bool {
+		names := c.Backends[2].ListNames()
+		return !slices.ContainsFunc(otherPacks, func(pack *packmeta.Pack) bool { return !slices.Contains(names, pack.Object) })
+	})
 }
 
 func TestLoweredRetentionHidesSealedFilesWithoutUnsealingThem(t *testing.T) {
