@@ -28,9 +28,13 @@ func (f Finisher) recoverManifests(ctx context.Context, manifests []packmeta.Ent
 	if len(manifests) == 0 {
 		return nil, nil
 	}
-	candidates, err := f.salvageEntries(ctx, revision)
+	scan, err := f.Metastore.ScanEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	candidates, err := f.salvageEntries(ctx, revision, findLastManifestLease(scan))
 	if err == nil {
-		err = f.dropKnownEntries(ctx, candidates, manifests)
+		err = f.dropKnownEntries(ctx, candidates, scan, manifests)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("look for the entries of %d collected manifests: %w", len(manifests), err)
@@ -72,8 +76,18 @@ func matchSections(entry, collected packmeta.Entry) (matched packmeta.Entry, isM
 	return entry, true
 }
 
-// salvageEntries returns the entries up to revision whose objects exist, from the manifests that were uploaded after it.
-func (f Finisher) salvageEntries(ctx context.Context, revision int64) (map[string]packmeta.Entry, error) {
+// findLastManifestLease returns the newest upload lease of the manifests of scan. The controller may have used it after the scan's revision.
+func findLastManifestLease(scan *packmeta.EntryUpdate) (lastLease int64) {
+	for entry := range scan.ScannedEntries {
+		if lease, err := packmeta.ParseObjectLease(entry.Object); err == nil && entry.Tier == packmeta.TierManifest {
+			lastLease = max(lastLease, lease)
+		}
+	}
+	return lastLease
+}
+
+// salvageEntries returns the entries up to revision whose objects exist, from the manifests whose upload lease is lastLease or was granted after revision.
+func (f Finisher) salvageEntries(ctx context.Context, revision, lastLease int64) (map[string]packmeta.Entry, error) {
 	packs, err := listObjectNames(ctx, f.Store, packmeta.PackObjectPrefix)
 	if err != nil {
 		return nil, err
@@ -83,7 +97,7 @@ func (f Finisher) salvageEntries(ctx context.Context, revision int64) (map[strin
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(manifestReadConcurrency)
 	for _, name := range packs {
-		if lease, err := packmeta.ParseObjectLease(name); err != nil || lease <= revision { // A lease's ID is the revision that granted it.
+		if lease, err := packmeta.ParseObjectLease(name); err != nil || lease <= revision && lease != lastLease { // A lease's ID is the revision that granted it.
 			continue
 		}
 		group.Go(func() error {
@@ -126,12 +140,8 @@ func (f Finisher) salvageObject(ctx context.Context, name string) ([]packmeta.En
 	return nil, nil
 }
 
-// dropKnownEntries deletes from candidates what the restored store names: in an entry, a garbage record, or a manifest other than collected.
-func (f Finisher) dropKnownEntries(ctx context.Context, candidates map[string]packmeta.Entry, collected []packmeta.Entry) error {
-	scan, err := f.Metastore.ScanEntries(ctx)
-	if err != nil {
-		return err
-	}
+// dropKnownEntries deletes from candidates what the restored store names: in an entry of scan, a garbage record, or a manifest other than collected.
+func (f Finisher) dropKnownEntries(ctx context.Context, candidates map[string]packmeta.Entry, scan *packmeta.EntryUpdate, collected []packmeta.Entry) error {
 	records, err := f.Metastore.ListGarbage(ctx)
 	if err != nil {
 		return err

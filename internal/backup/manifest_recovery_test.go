@@ -21,6 +21,15 @@ import (
 
 // The file is older than every retained backup. Since then one manifest was merged and collected, and another has lost an expired pack.
 func TestRestoreOfAnOldFileKeepsTheSealedPacksThatStillExist(t *testing.T) {
+	testRestoreOfAnOldFile(t, false)
+}
+
+// The controller uses one upload lease for a minute, so the later manifest can have a lease from before the file's revision.
+func TestRestoreOfAnOldFileFindsALaterManifestWithAnEarlierLease(t *testing.T) {
+	testRestoreOfAnOldFile(t, true)
+}
+
+func testRestoreOfAnOldFile(t *testing.T, isLeaseReused bool) {
 	t.Parallel()
 	ctx, config := t.Context(), metastoretest.StartServer(t)
 	client := metastoretest.Connect(t, config)
@@ -66,7 +75,11 @@ func TestRestoreOfAnOldFileKeepsTheSealedPacksThatStillExist(t *testing.T) {
 
 	later := newEntry(revision+1, "a")
 	later.Segments[0].OldestRevision, later.Segments[0].NewestRevision = 2, 2 // It is a copy of older rows.
-	seal(packmeta.NewObjectName(revision+2), first, shared, kept, later)
+	laterLease := revision + 2
+	if isLeaseReused {
+		laterLease = lease.ID
+	}
+	seal(packmeta.NewObjectName(laterLease), first, shared, kept, later)
 	for _, pack := range []*packmeta.Pack{merged, expired.Pack} {
 		require.NoError(t, finisher.Store.Delete(ctx, pack.Object, pack.Locations...))
 	}
