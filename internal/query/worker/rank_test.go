@@ -1,12 +1,15 @@
 package worker
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -40,4 +43,32 @@ func TestQueryWithManyRowGroupsIsLongFromItsStart(t *testing.T) {
 	require.Zero(t, rank.value.Load())
 	rank.expectRowGroups(footer, []int{1})
 	require.Equal(t, dueTime, rank.value.Load())
+}
+
+func TestLongComputationDoesNotStarveTheTenantsOtherScans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestWorker()
+		w.cpu = fairqueue.NewScheduler(1) // The simulated clock would use up no burst credit.
+		// computeFor returns the time that a query of the tenant takes for one call of Run with the given CPU time.
+		computeFor := func(queryID string, cpuTime time.Duration) time.Duration {
+			query, start := w.OpenQuery(newTenant("a"), queryID), time.Now()
+			defer query.Close()
+			query.SetPriority(ComputeDueTime(0), false)
+			query.rank.addCPUTime(maxShortCPUTime)
+			thread := query.NewThread()
+			assert.NoError(t, thread.Run(t.Context(), func() (err error) {
+				for ; cpuTime > 0 && err == nil; cpuTime -= timeSlice {
+					time.Sleep(timeSlice)
+					err = thread.Yield()
+				}
+				return err
+			}))
+			return time.Since(start)
+		}
+		var join sync.WaitGroup
+		defer join.Wait()
+		join.Go(func() { computeFor("join", 5*turnTime) })
+		time.Sleep(turnTime / 2)
+		require.Less(t, computeFor("scan", turnTime/10), turnTime)
+	})
 }

@@ -22,6 +22,8 @@ type Thread struct {
 	job *fairqueue.Job
 	// acquiredAt is zero while no slot is held.
 	acquiredAt time.Time
+	// runTime is the time for which the current call of Run has held a slot.
+	runTime time.Duration
 }
 
 // NewThread returns a thread whose executors are charged to GetScanBudget.
@@ -32,7 +34,7 @@ func (q *Query) NewMergeThread() *Thread { return &Thread{query: q, budget: q.Bu
 
 // Run calls compute with a CPU slot, and returns a panic in it as an error.
 func (t *Thread) Run(ctx context.Context, compute func() error) (err error) {
-	t.ctx = ctx
+	t.ctx, t.runTime = ctx, 0
 	if err := t.acquireSlot(); err != nil {
 		return err
 	}
@@ -59,7 +61,8 @@ func (t *Thread) Yield() (err error) {
 	if err := t.ctx.Err(); err != nil || time.Since(t.acquiredAt) < timeSlice {
 		return err
 	}
-	if t.job != t.query.getJobs().cpu {
+	// Slot.Yield keeps precedence over the tenant's long queries whatever the rank, so it is only for the first turnTime of a computation.
+	if t.job != t.query.getJobs().cpu || t.runTime >= turnTime {
 		t.releaseSlot()
 		return t.acquireSlot()
 	}
@@ -105,5 +108,5 @@ func (t *Thread) endSlice() {
 	elapsed := time.Since(t.acquiredAt)
 	t.query.worker.metrics.cpuSeconds.Add(elapsed.Seconds())
 	t.query.rank.addCPUTime(elapsed)
-	t.acquiredAt = time.Time{}
+	t.acquiredAt, t.runTime = time.Time{}, t.runTime+elapsed
 }
