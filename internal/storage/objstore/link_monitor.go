@@ -176,8 +176,9 @@ func (s *Store) isImpairedWithout(silent []*endpoint, isReadOnly bool) bool {
 	return len(locations) >= s.copyCount && !s.CanAddZone(locations) || !isReadOnly && !s.CanUploadWithout(locations)
 }
 
+// isAnyReachedByOthers has the timeout of a probe. With a longer one, a store that is slow for every node would count as a failed link.
 func isAnyReachedByOthers(ctx context.Context, endpoints []*endpoint, monitor LinkMonitor) bool {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, linkProbeTimeout)
 	defer cancel()
 	var isReached atomic.Bool
 	var group sync.WaitGroup
