@@ -38,7 +38,19 @@ It loses the order of the rows, so a statement that returns joined rows takes th
 The restart in a low-memory mode is gone. A task that runs out of memory runs again in a window a third the size, down to one task per worker, and then one row group at a time. Scans leave a quarter
 of the free memory to merges, since the coordinator's own merge cannot be repeated.
 
-The turns for large transfers are gone too. Fetches and large results pass through the window of elastic reads, which is fair among tenants. Its effect on dashboards beside many scans was not measured again.
+The turns for large transfers are gone too. Fetches and large results pass through the window of elastic reads, which is fair among tenants.
+
+Beside one tenant's load, that and the scan slots below left the panels' latency about as it was. Two workers had one vCPU each on a busy VM, with 300 tenants and 60 dashboards, and the builds alternated.
+Loopback has no transfer time, so this does not test the turns' purpose on a slow network. `many-scans` was not run.
+
+| load, on 4 million events | measure | `3f927ee` | after |
+|---|---|---|---|
+| `--scenario scan`, three runs | Neighbors' panel p99, ms | 78-97 | 74-90 |
+| | Largest tenants' | 93-108 | 105-124 |
+| | Highest peak memory of a worker, GiB | 2.0-2.6 | 1.1-1.5 |
+| Three groupings by nearly distinct keys and three self-joins in flight, two runs | Panel p99 in each 10 s, ms | 82-110 | 68-138 |
+| | Highest peak memory of a worker, GiB | 6.5-6.6 | 3.2 |
+| | Groupings that finished in 30 s; no join did | 20-22 | 29-30 |
 
 ## Scans waited for reads
 
@@ -86,6 +98,9 @@ The large logs are a quarter of 23 billion rows on a quarter of 96 cores. So the
 The newer object store throttles a prefix at S3's 5,500 reads a second, and the older did not. The two-column scan, and nearly the top list, now run at that rate: 45,000 reads take 8.2 s. That is the likely cause of the slower
 two-column runs, but the 5.9 s were not diagnosed. Every file is under `packs/`, so a bucket that has not divided that prefix bounds all three scans at 32 s. Reading several row groups at once would fetch ten times the bytes.
 Fewer reads need larger row groups, or a file that keeps the chunks of one column together.
+
+Below that rate, the two-column scan of 1.47 billion rows is not slower. With two workers and the store on 8 shared vCPUs, three alternations of two scans took 3.2-3.6 s before and 3.1-3.3 s after with `--object-faults none`.
+With `s3`, a new cluster's first scan took 6.0-7.3 s and 4.6-5.8 s, and its second 5.8-5.9 s and 3.5-3.6 s.
 
 A cached panel in one process took 106-120 µs before and 118-125 µs after, three runs each on a busy machine. Most of the 3 KB that it allocated more came from emptying a table after its last use, which was then removed.
 
