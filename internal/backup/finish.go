@@ -145,7 +145,12 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 	}
 	own := newHistory(string(storageID.Value), view.Revision, logID)
 	inspect := func() (*inspection, error) {
-		found, err := f.inspectCluster(ctx, view, own)
+		// A queue node that was added after the restored revision is missing from each view until it registers again.
+		current, err := f.Metastore.LoadView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		found, err := f.inspectCluster(ctx, view, current.ListNodes(queue.Role), own)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,11 @@ import (
 
 // startRestoredStore returns a metastore with an unfinished restore and one partition, and a queue with two records in it.
 func startRestoredStore(t *testing.T, state clusterview.PartitionState, members ...string) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
+	return startStoreWithRestoreState(t, `{"revision": 1, "whole_log": true}`, state, members...)
+}
+
+// startStoreWithRestoreState is startRestoredStore with the JSON of a [clusterview.Restore].
+func startStoreWithRestoreState(t *testing.T, restoreJSON string, state clusterview.PartitionState, members ...string) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
 	config := metastoretest.StartServer(t)
 	ctx := t.Context()
 	client, records = metastoretest.Connect(t, config), queuetest.New()
@@ -40,7 +45,7 @@ func startRestoredStore(t *testing.T, state clusterview.PartitionState, members 
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: config.Endpoints})
 	require.NoError(t, err)
 	defer etcd.Close()
-	_, err = etcd.Put(ctx, "zorvane/config/restore", "\x01"+`{"revision": 1, "whole_log": true}`)
+	_, err = etcd.Put(ctx, "zorvane/config/restore", "\x01"+restoreJSON)
 	require.NoError(t, err)
 	_, err = etcd.Put(ctx, "zorvane/change-log", "\x01{}")
 	require.NoError(t, err)

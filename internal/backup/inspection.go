@@ -74,7 +74,8 @@ func (i *inspection) addLostCommits(format string, arguments ...any) {
 }
 
 // inspectCluster compares the store of view, whose restore begins the history own, with the bucket and the queue.
-func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, own history) (*inspection, error) {
+// queueNodes can have nodes that registered after view was loaded.
+func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, queueNodes []clusterview.Node, own history) (*inspection, error) {
 	found := &inspection{revision: view.Restore.Revision}
 	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, ow
 		group.Go(func() { states[index], failures[index] = f.readPartitionState(ctx, partition) })
 	}
 	group.Wait()
-	f.inspectQueueNodes(ctx, found, view)
+	f.inspectQueueNodes(ctx, found, view, queueNodes)
 	for index, state := range states {
 		if err := found.addPartition(state, failures[index]); err != nil {
 			return nil, err
@@ -166,11 +167,10 @@ func (f Finisher) readPartitionState(ctx context.Context, partition clusterview.
 	return p, err
 }
 
-// inspectQueueNodes looks for partitions that the restored metadata lacks.
-func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view *clusterview.View) {
+// inspectQueueNodes searches nodes for partitions that the restored metadata lacks.
+func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view *clusterview.View, nodes []clusterview.Node) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	nodes := view.ListNodes(queue.Role)
 	inventories, failures := make([][]queue.Replica, len(nodes)), make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, n := range nodes {

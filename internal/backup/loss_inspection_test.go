@@ -45,7 +45,7 @@ func TestLossOnAQueueDiskIsAProblemUntilItIsAcknowledged(t *testing.T) {
 			return []queue.Replica{{Partition: queue.Partition{ID: partition}, LossTime: lossTime}}, nil
 		}
 		view := clusterview.NewView(clusterview.ViewContents{Nodes: []clusterview.Node{{Name: "queue-0", Role: queue.Role}}, Losses: recorded})
-		found, err := finisher.inspectCluster(ctx, view, history{})
+		found, err := finisher.inspectCluster(ctx, view, view.Nodes, history{})
 		require.NoError(t, err)
 		return found
 	}
