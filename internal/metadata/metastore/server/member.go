@@ -151,7 +151,12 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	if err := m.verifyDatabase(ctx, running); err != nil {
 		return err
 	}
-	for server.IsLearner() && ctx.Err() == nil {
+	for ctx.Err() == nil {
+		if self := server.Cluster().Member(server.MemberID()); self == nil { // server.IsLearner would panic.
+			return errRemoved
+		} else if !self.IsLearner {
+			break
+		}
 		// Raft drops a membership change while another is pending, and etcd would wait 7 s for it.
 		promotionContext, cancel := context.WithTimeout(ctx, reportTimeout)
 		if _, err := server.PromoteMember(promotionContext, uint64(server.MemberID())); err != nil {

@@ -2,9 +2,16 @@ package server
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
@@ -46,6 +53,47 @@ func TestMemberDetectsItsRemovalBeforeItHasCaughtUp(t *testing.T) {
 	require.NoError(t, err)
 	c.removeMember("member-2")
 	require.ErrorIs(t, m.runEtcd(ctx, plan), errRemoved)
+}
+
+// etcd serves for a second after it has applied its own removal, and its Status then panics.
+func TestMemberRefusesCallsOnceItHasAppliedItsRemoval(t *testing.T) {
+	c := startTestCluster(t)
+	var leader *member
+	c.waitUntil("a member leads", func() bool {
+		return slices.ContainsFunc(c.members, func(candidate *testMember) bool {
+			leader = candidate.member
+			server := leader.running.Load().etcd.Server
+			return server.Leader() == server.MemberID()
+		})
+	})
+	maintenance := connectMaintenanceClient(t, leader)
+	server := leader.running.Load().etcd.Server
+	c.waitUntil("the leader has applied its removal", func() bool {
+		_, _ = server.RemoveMember(t.Context(), uint64(server.MemberID()))
+		return !server.IsMemberExist(server.MemberID())
+	})
+	_, err := maintenance.Status(t.Context(), &pb.StatusRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}
+
+// etcd stops by itself when a peer reports its removal. That closes its database, and not its gRPC server.
+func TestMemberRefusesCallsOnceEtcdHasStopped(t *testing.T) {
+	m, running := startSoleMember(t)
+	maintenance := connectMaintenanceClient(t, m)
+	running.etcd.Server.HardStop()
+	_, err := maintenance.Status(t.Context(), &pb.StatusRequest{})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}
+
+// connectMaintenanceClient returns a client to which m has answered a call.
+func connectMaintenanceClient(t *testing.T, m *member) pb.MaintenanceClient {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.clientURL}, TLS: m.clientTLS, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	maintenance := pb.NewMaintenanceClient(client.ActiveConnection())
+	_, err = maintenance.Status(t.Context(), &pb.StatusRequest{}, grpc.WaitForReady(true))
+	require.NoError(t, err)
+	return maintenance
 }
 
 func (c *testCluster) removeMember(name string) {

@@ -12,7 +12,10 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-var errNotVerified = status.Error(codes.Unavailable, "this metastore member has not verified its data yet")
+var (
+	errNotVerified = status.Error(codes.Unavailable, "this metastore member has not verified its data yet")
+	errStopping    = status.Error(codes.Unavailable, "this metastore member is stopping")
+)
 
 // checkServing returns errNotVerified unless every record that the member has read so far was intact. It is called before a request is
 // handled, and again before each reply is sent.
@@ -46,6 +49,15 @@ func (r *runningMember) requestVerification() {
 func (r *runningMember) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := r.checkServing(); err != nil {
 		return nil, err
+	}
+	// A removal stops etcd while its gRPC server runs, and a read of the closed database panics.
+	if !r.storeMutex.TryRLock() {
+		return nil, errStopping
+	}
+	defer r.storeMutex.RUnlock()
+	// etcd serves for a second after it has applied its own removal, and its Status then panics.
+	if server := r.etcd.Server; !server.IsMemberExist(server.MemberID()) {
+		return nil, errStopping
 	}
 	response, err := handler(ctx, request)
 	if err := r.checkServing(); err != nil {
