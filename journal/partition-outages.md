@@ -49,6 +49,11 @@ that record's second claim and its commit, and a retry would find neither a clai
 
 A tick first waited 3 s for the partition. With a window of 1 s, claims then took over a minute to expire, so a partition that was skipped at the last tick gets 200 ms.
 
+Skipping the partition as soon as it drained was wrong. A lookup matches an event without a time only by all of its fields, since a file does not say which field was its ID.
+So a timely retry with the same ID and another field changed was stored twice, for 16 of 24 tenants. Matching by the ID's value alone could drop an event that was sent without an ID field, which
+would be a loss. Claims therefore wait for the partition until a claims WAL is half full, as they do for deferred records. Past that, the duplicate remains possible, and the alternative is to refuse
+every tenant's requests. Marking such rows with their key in the files would remove it, and was not built.
+
 `TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry` has both parts. With the IDs of such requests left out, 5 of its 40 were stored twice.
 
 ## Ingest

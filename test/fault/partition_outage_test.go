@@ -16,7 +16,11 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/test/knownbugs"
 )
+
+// halfFullClaimsFailpoint makes the controller act as if a claims WAL were half full.
+const halfFullClaimsFailpoint = "controller/claims-half-full"
 
 // readClaimOffsets returns the trim offset and the end offset of each claims partition.
 func (h *harness) readClaimOffsets(ctx context.Context) (trimmed, ends map[uint32]uint64, err error) {
@@ -56,6 +60,7 @@ func (h *harness) countDelayedTenants(clients []*client.Client, expectedCount in
 // Partitions lose their quorum with uncommitted requests that have no key and no time. Some have hedges in other partitions, whose claims expire.
 func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) {
 	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}, queryTimeout: "5s"})
+	h.setFailpoint(halfFullClaimsFailpoint, "error", h.listNames("catalog")...)
 	added := h.addDataQueueNodes()
 	owners, err := h.driver.CreateTenants(t.Context(), "keyless", 24, map[string]any{"query_timeout": "5s"})
 	require.NoError(t, err)
@@ -112,4 +117,62 @@ func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) 
 	restartQueues()
 	h.checkPromises()
 	require.Zero(t, h.countDelayedTenants(active, 2))
+}
+
+// countRepeatedEventIDs leaves events that have an ID and no time in partitions without a quorum for longer than the window. Each
+// is sent again with another field changed. It returns the number of tenants that then have the event twice.
+func countRepeatedEventIDs(t *testing.T, areClaimsHalfFull bool) (repeatedCount int) {
+	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}})
+	if areClaimsHalfFull {
+		h.setFailpoint(halfFullClaimsFailpoint, "error", h.listNames("catalog")...)
+	}
+	added := h.addDataQueueNodes()
+	owners, err := h.driver.CreateTenants(t.Context(), "identified", 24, map[string]any{"event_id_field": "id"})
+	require.NoError(t, err)
+	var clients []*client.Client
+	for _, owner := range owners {
+		clients = append(clients, client.New(client.Config{URLs: h.GetGatewayURLs()[:1], Token: owner.Key}))
+	}
+	sendAttempt := func(number int) {
+		var group sync.WaitGroup
+		for _, c := range clients {
+			group.Go(func() {
+				_, err := c.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: fmt.Appendf(nil, `{"id": "a", "attempt": %d}`, number)})
+				assert.NoError(t, err)
+			})
+		}
+		group.Wait()
+	}
+	restartWriters := h.killNodes(h.listNames("writer")...)
+	sendAttempt(1)
+	restartQueues := h.killNodes(added...)
+	sendAttempt(2)
+	restartWriters()
+	h.waitUntil("the partitions without a quorum drain", func(ctx context.Context) error {
+		status, err := h.Admin.GetClusterStatus(ctx)
+		for _, partition := range status.Partitions {
+			if partition.Error != "" && partition.State != "draining" {
+				err = fmt.Errorf("partition %d is %s", partition.ID, partition.State)
+			}
+		}
+		return err
+	})
+	time.Sleep(12 * time.Second) // Claims that do not wait for those partitions expire meanwhile.
+	restartQueues()
+	for _, c := range clients {
+		response, err := c.Query(t.Context(), api.QueryRequest{SQL: "SELECT 1 FROM logs", ReadOptions: api.ReadOptions{WaitForIngest: true}})
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Rows)
+		repeatedCount += len(response.Rows) - 1
+	}
+	return repeatedCount
+}
+
+func TestEventIDOutlastsAPartitionWithoutQuorum(t *testing.T) {
+	require.Zero(t, countRepeatedEventIDs(t, false))
+}
+
+func TestKnownBugEventIDIsRepeatedAfterHalfFullClaimsExpire(t *testing.T) {
+	count := countRepeatedEventIDs(t, !knownbugs.IsControl())
+	knownbugs.ReportResult(t, count > 0, "%d tenants have the event twice", count)
 }

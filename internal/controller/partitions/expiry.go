@@ -192,6 +192,9 @@ func (c *controller) expireClaims(ctx context.Context) error {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
+	if failpoint.Hit("controller/claims-half-full") != nil {
+		claimsPercent = maxRetainedClaimsPercent
+	}
 	for _, id := range state.Unavailable {
 		dataEnds[id] = unknownEnd
 	}
@@ -231,7 +234,7 @@ func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
-			if state.Ends[partition.ID] = previousEnds[partition.ID]; hasDiverged || !state.canSkip(partition, err) {
+			if state.Ends[partition.ID] = previousEnds[partition.ID]; hasDiverged || !state.canSkip(partition, err, c.claimsPercent) {
 				return err
 			}
 			state.Unavailable = append(state.Unavailable, partition.ID)

@@ -21,8 +21,9 @@ var unknownEnd = queue.Position{Offset: math.MaxUint64}
 
 // canSkip reports whether claims may expire although a flush of partition has failed with err. Its uncommitted records can be copies of
 // stored requests, so writers must then look each of them up by its ID. A partition drains about 25 s after the loss of its members.
-func (s *expiryState) canSkip(partition clusterview.Partition, err error) bool {
-	return s.StoresAllIDs && partition.Kind != clusterview.PartitionClaims && partition.State == clusterview.PartitionDraining &&
+// A lookup finds an event without a time only by all of its fields, so claims wait for the partition until they need the space.
+func (s *expiryState) canSkip(partition clusterview.Partition, err error, claimsPercent int64) bool {
+	return claimsPercent >= maxRetainedClaimsPercent && s.StoresAllIDs && partition.Kind != clusterview.PartitionClaims && partition.State == clusterview.PartitionDraining &&
 		(errors.Is(err, queue.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded))
 }
 

@@ -21,9 +21,13 @@ func startUnavailablePartition(t *testing.T) (*expiryFixture, clusterview.Partit
 	return f, partition
 }
 
-func TestClaimsExpireBesideAPartitionWithoutQuorum(t *testing.T) {
+func TestClaimsExpireBesideAPartitionWithoutQuorumOnceTheyNeedSpace(t *testing.T) {
 	f, _ := startUnavailablePartition(t)
-	f.runTicks(3)
+	f.runTicks(2 * lifetimeTickCount)
+	require.Len(t, f.records.ListRecords(f.claimsID), 1, "the claims WAL has space")
+
+	f.records.usedPercents[f.claimsID] = maxRetainedClaimsPercent
+	f.runTicks(4)
 	require.Empty(t, f.records.ListRecords(f.claimsID))
 	f.appendRecord(f.claimsID, []byte("later claim"))
 	f.runTicks(lifetimeTickCount + 1)
@@ -42,6 +46,7 @@ func TestClaimOfAnUncommittedRecordOutlivesTheLossOfItsQuorum(t *testing.T) {
 	f, partition := startUnavailablePartition(t)
 	advance := metastore.Advance{Partition: f.dataID, OwnerEpoch: partition.OwnerEpoch, Next: clusterview.Position{Offset: 1}}
 	require.NoError(t, f.Partitions.RaiseClaimedPositions(t.Context(), []metastore.Advance{advance}))
+	f.records.usedPercents[f.claimsID] = maxRetainedClaimsPercent
 	f.runTicks(2 * lifetimeTickCount)
 	require.Len(t, f.records.ListRecords(f.claimsID), 1)
 }
