@@ -2,9 +2,11 @@ package directload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -51,11 +53,30 @@ func (l *Loader) AddEntries(ctx context.Context, packs []*packmeta.Pack) (err er
 		l.swapRevision = entries.SwapRevision
 	}
 	for chunk := range slices.Chunk(packs, entriesPerSwap) {
-		if l.swapRevision, err = l.leadership.SwapEntries(ctx, &packmeta.Swap{BaseRevision: l.swapRevision, Add: chunk}); err != nil {
+		if err := l.swapPacks(ctx, chunk); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// swapPacks adds packs in one swap. The client repeats a slow attempt, and the repetition then conflicts with it.
+func (l *Loader) swapPacks(ctx context.Context, packs []*packmeta.Pack) (err error) {
+	l.swapRevision, err = l.leadership.SwapEntries(ctx, &packmeta.Swap{BaseRevision: l.swapRevision, Add: packs})
+	if !errors.Is(err, metaapi.ErrConflict) {
+		return err
+	}
+	entries, scanErr := l.store.ScanEntries(ctx)
+	if scanErr != nil {
+		return scanErr
+	}
+	for entry := range entries.ScannedEntries {
+		if entry.Object == packs[0].Object {
+			l.swapRevision = entries.SwapRevision
+			return nil
+		}
+	}
+	return err
 }
 
 // Resign lets a catalog become the controller.
