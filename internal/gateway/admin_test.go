@@ -78,7 +78,7 @@ func TestInvalidAdminRequests(t *testing.T) {
 		{"PUT", "/admin/v1/tenants/a", testAdminToken, fmt.Sprintf("%1000000s%100000s", "", ""), 413, "body_too_large"},
 		{"GET", "/admin/v1/tenants/a", testAdminToken, "", 404, "tenant_not_found"},
 		{"POST", "/admin/v1/tenants/a/keys", testAdminToken, `{"scopes":["query"]}`, 404, "tenant_not_found"},
-		{"POST", "/admin/v1/tenants/acme/keys", testAdminToken, `{"scopes":["admin"]}`, 400, "invalid_scopes"},
+		{"POST", "/admin/v1/tenants/acme/keys", testAdminToken, `{"scopes":["owner"]}`, 400, "invalid_scopes"},
 		{"DELETE", "/admin/v1/tenants/acme/keys/0", testAdminToken, "", 404, "key_not_found"},
 		{"GET", "/admin/v1/tenants/acme/files?table=x", testAdminToken, "", 400, "unknown_table"},
 		{"DELETE", "/admin/v1/nodes/queue-0", testAdminToken, "", 400, "node_has_partitions"},

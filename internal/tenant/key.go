@@ -21,6 +21,8 @@ const (
 	ScopeRead Scope = "read"
 	// ScopeQuery includes ScopeRead, and also allows saving and deleting dashboards.
 	ScopeQuery Scope = "query"
+	// ScopeAdmin allows the tenant's own administration, such as its keys and deletions. It includes no other scope.
+	ScopeAdmin Scope = "admin"
 )
 
 const (
@@ -87,11 +89,11 @@ func NewKeyWithHash(owner Ref, scopes []Scope, hash KeyHash) (Key, error) {
 // ValidateScopes returns an error if scopes is empty or contains an unknown scope.
 func ValidateScopes(scopes []Scope) error {
 	if len(scopes) == 0 {
-		return errors.New(`scopes is empty: expected one or more of "ingest", "query" and "read"`)
+		return errors.New(`scopes is empty: expected one or more of "ingest", "query", "read" and "admin"`)
 	}
 	for _, scope := range scopes {
-		if scope != ScopeIngest && scope != ScopeQuery && scope != ScopeRead {
-			return fmt.Errorf(`unknown scope %.100q: expected "ingest", "query" or "read"`, scope)
+		if scope != ScopeIngest && scope != ScopeQuery && scope != ScopeRead && scope != ScopeAdmin {
+			return fmt.Errorf(`unknown scope %.100q: expected "ingest", "query", "read" or "admin"`, scope)
 		}
 	}
 	return nil

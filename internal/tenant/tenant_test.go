@@ -64,7 +64,7 @@ func TestNewKey(t *testing.T) {
 	require.Equal(t, HashSecret(secret), key.Hash)
 	require.Equal(t, []Scope{ScopeQuery}, key.Scopes)
 	require.False(t, key.HasScope(ScopeIngest))
-	for _, scopes := range [][]Scope{nil, {"admin"}} {
+	for _, scopes := range [][]Scope{nil, {"owner"}} {
 		_, _, err := NewKey(Ref{}, scopes)
 		require.Error(t, err)
 	}

@@ -29,7 +29,7 @@ func TestAdministration(t *testing.T) {
 	limits := decodeJSON[struct{ Limits object }](t, reply.body).Limits
 	require.Equal(t, `[1,"720h",2000,4096000]`, encodeJSON([]any{limits["weight"], limits["retention"], limits["ingest_burst_events"], limits["ingest_bytes_per_second"]}))
 
-	requireStatus(t, http.StatusBadRequest, c.callAdmin(http.MethodPost, path+"/keys", `{"scopes":["admin"]}`))
+	requireStatus(t, http.StatusBadRequest, c.callAdmin(http.MethodPost, path+"/keys", `{"scopes":["owner"]}`))
 	requireStatus(t, http.StatusNotFound, c.callAdmin(http.MethodPost, "/tenants/absent/keys", `{"scopes":["query"]}`))
 	requireStatus(t, http.StatusNotFound, c.callAdmin(http.MethodGet, "/tenants/absent/files?table=logs", ""))
 	requireStatus(t, http.StatusNotFound, c.callAdmin(http.MethodGet, "/absent", ""))
