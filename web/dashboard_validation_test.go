@@ -30,7 +30,7 @@ func (s *session) storeUncheckedDashboard(cluster *devclustertest.Cluster, dashb
 	require.NoError(s.t, err)
 	definition, err := json.Marshal(dashboard)
 	require.NoError(s.t, err)
-	require.NoError(s.t, store.PutDashboard(s.t.Context(), owner.Ref(), metastore.Dashboard{ID: dashboard.ID, Definition: definition}))
+	require.NoError(s.t, store.PutDocument(s.t.Context(), metastore.DashboardKind, owner.Ref(), metastore.Document{ID: dashboard.ID, Definition: definition}, ""))
 }
 
 func testDashboardValidation(t *testing.T, cluster *devclustertest.Cluster) {

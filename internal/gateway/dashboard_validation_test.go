@@ -19,7 +19,7 @@ func TestDashboardValidationSparesStoredValues(t *testing.T) {
 	owner, err := store.GetTenant(t.Context(), "acme")
 	require.NoError(t, err)
 	const storedPanel = `{"title":"a","sql":"SELEKT 1","type":"piechart"}`
-	require.NoError(t, store.PutDashboard(t.Context(), owner.Ref(), metastore.Dashboard{ID: "old", Definition: []byte(`{"id":"old","title":" ","panels":[` + storedPanel + `]}`)}))
+	require.NoError(t, store.PutDocument(t.Context(), metastore.DashboardKind, owner.Ref(), metastore.Document{ID: "old", Definition: []byte(`{"id":"old","title":" ","panels":[` + storedPanel + `]}`)}, ""))
 
 	const validPanel = `{"sql":"SELECT time_bucket($interval, _time), count(*) FROM logs WHERE _time > now() - $interval GROUP BY 1;"}`
 	for _, test := range []struct{ id, body, expectedError string }{

@@ -163,7 +163,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		Views:    s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog, MarkQueueNodeRemoval: s.MarkQueueNodeRemoval,
 		Meters: s.meters, GetShard: s.getShard, RefreshView: s.authenticator.RefreshView,
 	})
-	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DashboardStore))
+	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DocumentStore))
 	s.applyView(s.Views.GetView())
 	return s
 }

@@ -7,110 +7,51 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/gateway/metering"
-	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
-const (
-	// linearizableReadTimeout is how long a read waits for a metastore quorum before it accepts an older answer.
-	linearizableReadTimeout = time.Second
-	// staleReadTimeout is how long it then waits for any member.
-	staleReadTimeout = 2 * time.Second
-	// listTimeout bounds the read of all of a tenant's dashboards.
-	listTimeout = 5 * time.Second
-)
-
 // Dashboards serves a tenant's saved dashboards.
-type Dashboards struct {
-	store       metastore.DashboardStore
-	replyBudget *replyBudget
-	meters      *metering.Table[metering.Meter]
-}
+type Dashboards struct{ documents }
 
 // NewDashboards returns endpoints whose replies share the memory budget of queries.
-func (q *API) NewDashboards(store metastore.DashboardStore) *Dashboards {
-	return &Dashboards{store: store, replyBudget: q.replyBudget, meters: q.meters}
+func (q *API) NewDashboards(store metastore.DocumentStore) *Dashboards {
+	return &Dashboards{q.newDocuments(store)}
 }
 
 // ServeList returns all of the caller's dashboards. Without a quorum, they are from a stale read of one metastore member.
 func (d *Dashboards) ServeList(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	// A small read detects the quorum, so that a list that is merely slow is not abandoned and read again.
-	ctx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
-	defer cancel()
-	_, err := d.store.ReadRevision(ctx)
-	list, readDashboards := api.DashboardList{}, d.store.ListDashboards
-	if errors.Is(err, metaapi.ErrUnavailable) {
-		list.Stale, readDashboards = true, d.store.ListDashboardsStale
-	}
-	var stored []metastore.Dashboard
-	err = d.meters.GetOrCreate(caller.Tenant).RunListing(r.Context(), func() (_ int, err error) {
-		// A member finishes an abandoned read, so a client that disconnects is charged too.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), listTimeout)
-		defer cancel()
-		stored, err = readDashboards(ctx, caller.Ref())
-		return sumDefinitionBytes(stored), err
-	})
+	stored, isStale, err := d.listDocuments(r.Context(), metastore.DashboardKind, caller)
 	if err != nil {
 		return err
 	}
 	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
-	if list.Dashboards, err = decodeDashboards(memory, stored...); err != nil {
+	dashboards, err := decodeDocuments[api.Dashboard](memory, stored...)
+	if err != nil {
 		return err
 	}
-	return writeChargedJSON(w, list)
+	return writeChargedJSON(w, api.DashboardList{Dashboards: dashboards, Stale: isStale})
 }
 
 // ServeGet returns one dashboard. Without a quorum, it is from a stale read of one metastore member.
 func (d *Dashboards) ServeGet(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	id := r.PathValue("id")
-	ctx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
-	defer cancel()
-	stored, err := d.store.GetDashboard(ctx, caller.Ref(), id)
-	if errors.Is(err, metaapi.ErrUnavailable) {
-		ctx, cancel := context.WithTimeout(r.Context(), staleReadTimeout)
-		defer cancel()
-		stored, err = d.store.GetDashboardStale(ctx, caller.Ref(), id)
-	}
+	stored, _, err := d.getDocument(r.Context(), metastore.DashboardKind, caller, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
 	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
-	dashboards, err := decodeDashboards(memory, stored)
+	dashboards, err := decodeDocuments[api.Dashboard](memory, stored)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("ETag", stored.GetEntityTag())
 	return writeChargedJSON(w, dashboards[0])
-}
-
-func sumDefinitionBytes(stored []metastore.Dashboard) (byteCount int) {
-	for _, dashboard := range stored {
-		byteCount += len(dashboard.Definition)
-	}
-	return byteCount
-}
-
-// decodeDashboards charges the definitions to memory and decodes them.
-func decodeDashboards(memory *replyMemory, stored ...metastore.Dashboard) ([]api.Dashboard, error) {
-	if err := memory.reserve(sumDefinitionBytes(stored)); err != nil {
-		return nil, err
-	}
-	dashboards := make([]api.Dashboard, len(stored))
-	for index, dashboard := range stored {
-		if err := json.Unmarshal(dashboard.Definition, &dashboards[index]); err != nil {
-			return nil, fmt.Errorf("decode dashboard %q: %w", dashboard.ID, err)
-		}
-	}
-	return dashboards, nil
 }
 
 // ServePut creates or replaces a dashboard. With If-Match, it replaces only the version that the header names.
@@ -128,13 +69,13 @@ func (d *Dashboards) ServePut(w http.ResponseWriter, r *http.Request, caller aut
 	if err != nil {
 		return err
 	}
-	if len(definition) <= metastore.MaxDashboardBytes { // The store refuses a larger one, which is not worth parsing.
+	if len(definition) <= metastore.DashboardKind.MaxBytes { // The store refuses a larger one, which is not worth parsing.
 		if err := d.checkContents(r.Context(), caller, dashboard); err != nil {
 			return err
 		}
 	}
-	stored := metastore.Dashboard{ID: id, Definition: definition}
-	if err := d.store.PutDashboardIfMatch(r.Context(), caller.Ref(), stored, r.Header.Get("If-Match")); err != nil {
+	stored := metastore.Document{ID: id, Definition: definition}
+	if err := d.store.PutDocument(r.Context(), metastore.DashboardKind, caller.Ref(), stored, r.Header.Get("If-Match")); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", stored.GetEntityTag())
@@ -147,7 +88,7 @@ func (d *Dashboards) checkContents(ctx context.Context, caller auth.Caller, dash
 	if validateContents(dashboard, previous) == nil {
 		return nil
 	}
-	stored, err := d.store.GetDashboard(ctx, caller.Ref(), dashboard.ID)
+	stored, err := d.store.GetDocument(ctx, metastore.DashboardKind, caller.Ref(), dashboard.ID)
 	if err == nil {
 		err = json.Unmarshal(stored.Definition, &previous)
 	}
@@ -177,7 +118,7 @@ func validateDashboard(dashboard api.Dashboard, id string) error {
 
 // ServeDelete deletes a dashboard.
 func (d *Dashboards) ServeDelete(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	if err := d.store.DeleteDashboard(r.Context(), caller.Ref(), r.PathValue("id")); err != nil {
+	if err := d.store.DeleteDocument(r.Context(), metastore.DashboardKind, caller.Ref(), r.PathValue("id"), nil); err != nil {
 		return err
 	}
 	return httpapi.WriteEmptyObject(w)

@@ -31,7 +31,7 @@ type Config struct {
 type Client struct {
 	*connection
 	TenantStore
-	DashboardStore
+	DocumentStore
 	AuditStore
 	NodeStore
 	PartitionStore
@@ -43,8 +43,8 @@ type Client struct {
 type (
 	// TenantStore holds tenants and their API keys.
 	TenantStore struct{ *connection }
-	// DashboardStore holds saved dashboards.
-	DashboardStore struct{ *connection }
+	// DocumentStore holds the documents of tenants, such as dashboards.
+	DocumentStore struct{ *connection }
 	// AuditStore holds the log of administrative changes.
 	AuditStore struct{ *connection }
 	// NodeStore holds node registrations, the cluster version, and the state of the metastore's own members.
@@ -93,7 +93,7 @@ func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger
 	}
 	shared := &connection{etcd: etcd, logger: logger, setWaitReason: func(error) {}, tenantWrites: fairqueue.NewScheduler(1)}
 	return &Client{
-		shared, TenantStore{shared}, DashboardStore{shared}, AuditStore{shared}, NodeStore{shared},
+		shared, TenantStore{shared}, DocumentStore{shared}, AuditStore{shared}, NodeStore{shared},
 		PartitionStore{shared}, EntryStore{shared}, RecordStore{shared}, recovery.NewStore(etcd),
 	}, nil
 }

@@ -43,16 +43,16 @@ func TestStaleReadNeedsOnlyOneMember(t *testing.T) {
 	ctx, direct := startTestClient(t)
 	owner, err := direct.PutTenant(ctx, "acme", tenant.DefaultLimits())
 	require.NoError(t, err)
-	dashboard := Dashboard{ID: "main", Definition: []byte("{}")}
-	require.NoError(t, direct.PutDashboard(ctx, owner.Ref(), dashboard))
+	dashboard := Document{ID: "main", Definition: []byte("{}")}
+	require.NoError(t, direct.PutDocument(ctx, DashboardKind, owner.Ref(), dashboard, ""))
 	frozen := etcdtest.StartStallingProxy(t, direct.etcd.Endpoints[0].URL)
 	frozen.Responses.Stall()
 	// One attempt after another would reach etcdclient.CallTimeout before the last member.
 	client := connectTestClient(t, append(slices.Repeat([]string{frozen.URL}, 12), direct.etcd.Endpoints[0].URL)...)
 	client.etcd.PreferredIndex.Store(0)
-	dashboards, err := client.ListDashboardsStale(ctx, owner.Ref())
+	dashboards, err := client.ListDocumentsStale(ctx, DashboardKind, owner.Ref())
 	require.NoError(t, err)
-	require.Equal(t, []Dashboard{dashboard}, dashboards)
+	require.Equal(t, []Document{dashboard}, dashboards)
 }
 
 // connectWithLostReply returns a client whose next write is applied, but whose reply is lost, so that it retries.

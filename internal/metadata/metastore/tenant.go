@@ -171,7 +171,7 @@ func (c TenantStore) GetTenant(ctx context.Context, id string) (tenant.Tenant, e
 	return decodeTenant(stored)
 }
 
-// DeleteTenant deletes a tenant with its keys and dashboards. The controller then deletes its files.
+// DeleteTenant deletes a tenant with its keys and documents. The controller then deletes its files.
 func (c TenantStore) DeleteTenant(ctx context.Context, id string) error {
 	return c.deleteTenantIf(ctx, id, func(*mvccpb.KeyValue) (bool, error) { return true, nil })
 }
@@ -186,12 +186,16 @@ func (c TenantStore) DeleteIncarnation(ctx context.Context, ref tenant.Ref) erro
 }
 
 func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func(*mvccpb.KeyValue) (bool, error)) error {
-	wasFound, err := c.etcd.DeleteKeyIf(ctx, schema.TenantPrefix+id, isMatch,
+	operations := []clientv3.Op{
 		clientv3.OpPut(schema.CriticalChangeKey, schema.EncodeBytes(nil)),
 		clientv3.OpDelete(schema.APIKeyPrefix+id+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(schema.FirstKeyPrefix+id),
+		clientv3.OpDelete(schema.FirstKeyPrefix + id),
 		clientv3.OpDelete(schema.KeyTombstonePrefix+id+"/", clientv3.WithPrefix()),
-		clientv3.OpDelete(schema.DashboardPrefix+id+"/", clientv3.WithPrefix()))
+	}
+	for _, kind := range documentKinds {
+		operations = append(operations, clientv3.OpDelete(kind.prefix+id+"/", clientv3.WithPrefix()))
+	}
+	wasFound, err := c.etcd.DeleteKeyIf(ctx, schema.TenantPrefix+id, isMatch, operations...)
 	if err == nil && !wasFound {
 		return metaapi.NewNotFoundError("tenant", id)
 	}

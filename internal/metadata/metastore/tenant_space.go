@@ -1,11 +1,14 @@
 package metastore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"path"
 	"strconv"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,21 +35,15 @@ const (
 	valueOverheadBytes = 1 << 10
 )
 
-// tenantValueKind is one kind of value in tenant space.
-type tenantValueKind struct {
-	// name is singular, and part of error codes.
-	name, prefix string
-	maxCount     int64
-}
-
-var tenantValueKinds = []tenantValueKind{dashboardKind}
-
 func formatTenantPath(prefix string, owner tenant.Ref) string {
 	return fmt.Sprintf("%s%s/%d", prefix, owner.ID, owner.Incarnation)
 }
 
-func (k tenantValueKind) formatPrefix(owner tenant.Ref) string {
-	return formatTenantPath(k.prefix, owner) + "/"
+// parseTenantPath is the inverse of formatTenantPath.
+func parseTenantPath(prefix, key string) (tenant.Ref, error) {
+	id, incarnationText := path.Split(strings.TrimPrefix(key, prefix))
+	incarnation, err := strconv.ParseUint(incarnationText, 10, 64)
+	return tenant.Ref{ID: path.Clean(id), Incarnation: incarnation}, err
 }
 
 // spaceUsage is the account of one tenant, or the sum of all.
@@ -88,12 +85,12 @@ func (t *spaceTotal) checkShares(owner *tenant.Tenant, account *spaceUsage, adde
 	stored := tenant.Budget{Capacity: t.MaxStoredBytes, Used: t.StoredBytes, TenantCount: t.TenantCount}
 	if addedBytes > 0 && !stored.Admits(owner.Limits.Weight, account.StoredBytes, addedBytes) {
 		return apierror.New(apierror.Invalid, "space_share_exceeded",
-			"tenant %q stores %d bytes of dashboards, and %d more exceed its share of the metastore; delete some", owner.ID, account.StoredBytes, addedBytes)
+			"tenant %q stores %d bytes of dashboards and other documents, and %d more exceed its share of the metastore; delete some", owner.ID, account.StoredBytes, addedBytes)
 	}
 	history := tenant.Budget{Capacity: t.MaxHistoryBytes, Used: t.getHistoryBytes(), TenantCount: t.TenantCount}
 	if !history.Admits(owner.Limits.Weight, account.getHistoryBytes(), writtenBytes) {
 		return apierror.New(apierror.Throttled, "write_share_exceeded",
-			"tenant %q has saved %d bytes of dashboards in the last minutes, and %d more exceed its share of the metastore's history", owner.ID, account.getHistoryBytes(), writtenBytes)
+			"tenant %q has saved %d bytes of dashboards and other documents in the last minutes, and %d more exceed its share of the metastore's history", owner.ID, account.getHistoryBytes(), writtenBytes)
 	}
 	return nil
 }
@@ -113,7 +110,7 @@ func measureValue(value []byte) int64 {
 	return int64(len(value)) + valueOverheadBytes
 }
 
-// tenantValueChange is the state of one transaction on a value in tenant space.
+// tenantValueChange is the state of one transaction on values in tenant space.
 type tenantValueChange struct {
 	current    etcdclient.ReadSet
 	accountKey string
@@ -134,8 +131,8 @@ func (c *tenantValueChange) planAccounts(addedBytes, writtenBytes int64) []clien
 	return []clientv3.Op{clientv3.OpPut(c.accountKey, schema.EncodeValue(c.account)), clientv3.OpPut(tenantSpaceKey, schema.EncodeValue(c.total))}
 }
 
-// updateTenantValue is UpdateKeys for one value of owner. It first counts the values of an account that has not been counted.
-func (c *connection) updateTenantValue(ctx context.Context, owner tenant.Ref, key string, plan func(context.Context, *tenantValueChange) ([]clientv3.Op, error)) error {
+// updateTenantValues is UpdateKeys for values of owner. It first counts the values of an account that has not been counted.
+func (c *connection) updateTenantValues(ctx context.Context, owner tenant.Ref, keys []string, plan func(context.Context, *tenantValueChange) ([]clientv3.Op, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
 	defer cancel()
 	// All writes conflict on the total, so tenants take turns instead of retrying against each other.
@@ -146,7 +143,7 @@ func (c *connection) updateTenantValue(ctx context.Context, owner tenant.Ref, ke
 	defer slot.Release()
 	tenantKey, accountKey := schema.TenantPrefix+owner.ID, formatTenantPath(tenantSpaceAccountPrefix, owner)
 	for isPlanned := false; !isPlanned && err == nil; {
-		_, err = c.etcd.UpdateKeys(ctx, []string{tenantKey, key, accountKey, tenantSpaceKey, schema.FullKey}, func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
+		_, err = c.etcd.UpdateKeys(ctx, append([]string{tenantKey, accountKey, tenantSpaceKey, schema.FullKey}, keys...), func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
 			change := tenantValueChange{current: current, accountKey: accountKey}
 			if current[tenantKey] == nil {
 				return nil, metaapi.NewNotFoundError("tenant", owner.ID)
@@ -172,7 +169,7 @@ func (c *connection) updateTenantValue(ctx context.Context, owner tenant.Ref, ke
 }
 
 func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) (storedBytes int64, err error) {
-	for _, kind := range tenantValueKinds {
+	for _, kind := range documentKinds {
 		if _, err := c.etcd.ScanPrefix(ctx, kind.formatPrefix(owner), func(page []*mvccpb.KeyValue) error {
 			for _, stored := range page {
 				storedBytes += measureValue(stored.Value)
@@ -185,54 +182,86 @@ func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) 
 	return storedBytes, nil
 }
 
-// putTenantValue creates or replaces a value within the limits of its kind and the tenant's shares. checkStored can refuse the
-// change. It gets nil if the value does not exist.
-func (c *connection) putTenantValue(ctx context.Context, kind tenantValueKind, owner tenant.Ref, id, value string, checkStored func(*mvccpb.KeyValue) error) error {
-	key := kind.formatPrefix(owner) + id
-	return c.updateTenantValue(ctx, owner, key, func(ctx context.Context, change *tenantValueChange) ([]clientv3.Op, error) {
-		operations := change.current.PlanPut(key, value)
-		if err := change.current.CheckSpace(); err != nil || len(operations) == 0 {
-			return nil, err
+// writeFence lets a transaction succeed only while key has revision.
+type writeFence struct {
+	key      string
+	revision int64
+}
+
+// updateDocuments replaces the documents with ids in one transaction, within the limits of kind and the tenant's shares. update gets nil
+// for a document that does not exist, and returns nil to delete one. Deletions need no share, and work in a full store. fence may be nil.
+func (c *connection) updateDocuments(
+	ctx context.Context, kind DocumentKind, owner tenant.Ref, ids []string, fence *writeFence, update func(id string, stored *mvccpb.KeyValue) (json.RawMessage, error),
+) error {
+	prefix, keys := kind.formatPrefix(owner), []string{schema.ClusterVersionKey}
+	for _, id := range ids {
+		keys = append(keys, prefix+id)
+	}
+	if fence != nil {
+		keys = append(keys, fence.key)
+	}
+	return c.updateTenantValues(ctx, owner, keys, func(ctx context.Context, change *tenantValueChange) (operations []clientv3.Op, err error) {
+		if fence != nil && change.current[fence.key].GetModRevision() != fence.revision {
+			return nil, metaapi.ErrFenced
 		}
-		if err := checkStored(change.current[key]); err != nil {
-			return nil, err
-		}
-		if change.current[key] == nil {
-			existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(owner), clientv3.WithPrefix(), clientv3.WithCountOnly())
-			if err != nil {
+		var addedCount int
+		var addedBytes, writtenBytes int64
+		for _, id := range ids {
+			stored := change.current[prefix+id]
+			definition, err := update(id, stored)
+			switch {
+			case err != nil:
 				return nil, err
-			}
-			if existing.Count >= kind.maxCount {
-				return nil, apierror.New(apierror.Invalid, "too_many_"+kind.name+"s", "tenant %q has %d %ss: the limit is %d", owner.ID, existing.Count, kind.name, kind.maxCount)
+			case definition == nil && stored != nil:
+				operations, addedCount, addedBytes = append(operations, clientv3.OpDelete(prefix+id)), addedCount-1, addedBytes-measureValue(stored.Value)
+			case definition != nil:
+				if err := cmp.Or(kind.validateDocument(id, definition), change.current.CheckSpace()); err != nil {
+					return nil, err
+				}
+				value := []byte(schema.EncodeBytes(definition))
+				if bytes.Equal(value, stored.GetValue()) {
+					continue
+				}
+				operations = append(operations, clientv3.OpPut(prefix+id, string(value)))
+				addedBytes, writtenBytes = addedBytes+measureValue(value)-measureValue(stored.GetValue()), writtenBytes+measureValue(value)
+				if stored == nil {
+					addedCount++
+				}
 			}
 		}
-		writtenBytes := measureValue([]byte(value))
-		addedBytes := writtenBytes - measureValue(change.current[key].GetValue())
-		if change.total.Period > 0 {
-			if err := change.total.checkShares(&change.owner, &change.account, addedBytes, writtenBytes); err != nil {
-				return nil, err
-			}
+		if writtenBytes > 0 {
+			err = c.checkGrowth(ctx, kind, change, addedCount, addedBytes, writtenBytes)
+		}
+		if err != nil || len(operations) == 0 {
+			return nil, err
 		}
 		return append(operations, change.planAccounts(addedBytes, writtenBytes)...), nil
 	})
 }
 
-// deleteTenantValue needs no share, and works in a full store.
-func (c *connection) deleteTenantValue(ctx context.Context, kind tenantValueKind, owner tenant.Ref, id string) error {
-	key := kind.formatPrefix(owner) + id
-	var createRevision int64
-	err := c.updateTenantValue(ctx, owner, key, func(_ context.Context, change *tenantValueChange) ([]clientv3.Op, error) {
-		stored := change.current[key]
-		if stored == nil || createRevision != 0 && stored.CreateRevision != createRevision {
-			return nil, nil // An earlier attempt was applied, and the key may have been created again since.
-		}
-		createRevision = stored.CreateRevision
-		return append(change.planAccounts(-measureValue(stored.Value), 0), clientv3.OpDelete(key)), nil
-	})
-	if err == nil && createRevision == 0 {
-		return metaapi.NewNotFoundError(kind.name, id)
+// checkGrowth returns an error unless the tenant of change may write writtenBytes that add addedCount documents and addedBytes.
+func (c *connection) checkGrowth(ctx context.Context, kind DocumentKind, change *tenantValueChange, addedCount int, addedBytes, writtenBytes int64) error {
+	version, err := schema.DecodeClusterVersion(change.current[schema.ClusterVersionKey])
+	if err != nil {
+		return err
 	}
-	return err
+	if version < kind.minClusterVersion {
+		return apierror.New(apierror.Invalid, "cluster_version_too_low", "%s need cluster version %d, and the cluster has version %d: an operator must finish the upgrade",
+			kind.pluralName, kind.minClusterVersion, version)
+	}
+	if addedCount > 0 {
+		existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(change.owner.Ref()), clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if err != nil {
+			return err
+		}
+		if int(existing.Count)+addedCount > kind.MaxCount {
+			return apierror.New(apierror.Invalid, "too_many_"+kind.pluralName, "tenant %q has %d %s: the limit is %d", change.owner.ID, existing.Count, kind.pluralName, kind.MaxCount)
+		}
+	}
+	if change.total.Period == 0 {
+		return nil
+	}
+	return change.total.checkShares(&change.owner, &change.account, addedBytes, writtenBytes)
 }
 
 // MaintainTenantSpace stores limits, and releases the writes that etcd's history no longer has. compactedRevision is the oldest
@@ -253,9 +282,7 @@ func (c NodeStore) MaintainTenantSpace(ctx context.Context, limits TenantSpaceLi
 // ReleaseDeletedTenantSpace removes the accounts of the tenants that are deleted in view. Their values were deleted with them.
 func (c NodeStore) ReleaseDeletedTenantSpace(ctx context.Context, view *clusterview.View) error {
 	owners, _, err := etcdclient.ListValues(ctx, c.etcd, tenantSpaceAccountPrefix, func(stored *mvccpb.KeyValue) (tenant.Ref, error) {
-		id, incarnationText := path.Split(string(stored.Key[len(tenantSpaceAccountPrefix):]))
-		incarnation, err := strconv.ParseUint(incarnationText, 10, 64)
-		return tenant.Ref{ID: path.Clean(id), Incarnation: incarnation}, err
+		return parseTenantPath(tenantSpaceAccountPrefix, string(stored.Key))
 	})
 	for _, owner := range owners {
 		if err == nil && view.IsTenantDeleted(owner) {

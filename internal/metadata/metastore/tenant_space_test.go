@@ -13,8 +13,8 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-func newDashboard(id any, size int) Dashboard {
-	return Dashboard{ID: fmt.Sprint(id), Definition: []byte(strings.Repeat("1", size))}
+func newDashboard(id any, size int) Document {
+	return Document{ID: fmt.Sprint(id), Definition: []byte(strings.Repeat("1", size))}
 }
 
 func TestConcurrentCreationsDoNotExceedTheDashboardCount(t *testing.T) {
@@ -23,8 +23,8 @@ func TestConcurrentCreationsDoNotExceedTheDashboardCount(t *testing.T) {
 	ctx, client := t.Context(), connectTestClient(t, url)
 	owner, err := client.PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)
-	for index := range MaxDashboardCount - 1 {
-		require.NoError(t, client.PutDashboard(ctx, owner.Ref(), newDashboard(index, 1)))
+	for index := range DashboardKind.MaxCount - 1 {
+		require.NoError(t, client.PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard(index, 1), ""))
 	}
 	gateways := make([]*Client, 8)
 	for index := range gateways {
@@ -35,14 +35,14 @@ func TestConcurrentCreationsDoNotExceedTheDashboardCount(t *testing.T) {
 	var group sync.WaitGroup
 	for index, gateway := range gateways {
 		group.Go(func() {
-			err := gateway.PutDashboard(ctx, owner.Ref(), newDashboard(MaxDashboardCount+index, 1))
+			err := gateway.PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard(DashboardKind.MaxCount+index, 1), "")
 			assert.True(t, err == nil || apierror.HasCode(err, "too_many_dashboards"), "%v", err)
 		})
 	}
 	group.Wait()
-	dashboards, err := client.ListDashboards(ctx, owner.Ref())
+	dashboards, err := client.ListDocuments(ctx, DashboardKind, owner.Ref())
 	require.NoError(t, err)
-	require.Len(t, dashboards, MaxDashboardCount)
+	require.Len(t, dashboards, DashboardKind.MaxCount)
 }
 
 func TestTenantSpaceCountsEarlierDashboardsAndReleasesWritesAfterCompactions(t *testing.T) {
@@ -56,10 +56,10 @@ func TestTenantSpaceCountsEarlierDashboardsAndReleasesWritesAfterCompactions(t *
 		require.NoError(t, err)
 		return usedBytes
 	}
-	require.NoError(t, client.PutDashboard(ctx, owner.Ref(), newDashboard("earlier", size)))
+	require.NoError(t, client.PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard("earlier", size), ""))
 	require.Zero(t, maintainSpace(0))
 
-	require.NoError(t, connectWithLostReply(t, client).PutDashboard(ctx, owner.Ref(), newDashboard("later", size)))
+	require.NoError(t, connectWithLostReply(t, client).PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard("later", size), ""))
 	writeRevision, err := client.ReadRevision(ctx)
 	require.NoError(t, err)
 	for range 3 {
@@ -67,7 +67,7 @@ func TestTenantSpaceCountsEarlierDashboardsAndReleasesWritesAfterCompactions(t *
 	}
 	require.EqualValues(t, 2*valueBytes, maintainSpace(writeRevision))
 
-	require.NoError(t, connectWithLostReply(t, client).DeleteDashboard(ctx, owner.Ref(), "earlier"))
+	require.NoError(t, connectWithLostReply(t, client).DeleteDocument(ctx, DashboardKind, owner.Ref(), "earlier", nil))
 	require.EqualValues(t, valueBytes, maintainSpace(writeRevision))
-	require.True(t, apierror.HasCode(client.DeleteDashboard(ctx, owner.Ref(), "earlier"), "dashboard_not_found"))
+	require.True(t, apierror.HasCode(client.DeleteDocument(ctx, DashboardKind, owner.Ref(), "earlier", nil), "dashboard_not_found"))
 }

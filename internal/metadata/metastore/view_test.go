@@ -37,7 +37,7 @@ func TestTenantLifecycle(t *testing.T) {
 	revoked, _, err := client.CreateKey(ctx, first.Ref(), []tenant.Scope{tenant.ScopeIngest}, tenant.KeyOptions{})
 	require.NoError(t, err)
 	require.NoError(t, client.RevokeKey(ctx, "acme", revoked.ID))
-	require.NoError(t, client.PutDashboard(ctx, first.Ref(), Dashboard{ID: "main", Definition: []byte(`{}`)}))
+	require.NoError(t, client.PutDocument(ctx, DashboardKind, first.Ref(), Document{ID: "main", Definition: []byte(`{}`)}, ""))
 
 	before, err := watcher.Refresh(ctx)
 	require.NoError(t, err)
@@ -54,10 +54,10 @@ func TestTenantLifecycle(t *testing.T) {
 	require.False(t, after.IsTenantDeleted(second.Ref()))
 	_, _, isFound = after.GetKey(key.Hash)
 	require.False(t, isFound)
-	dashboards, err := client.ListDashboards(ctx, first.Ref())
+	dashboards, err := client.ListDocuments(ctx, DashboardKind, first.Ref())
 	require.NoError(t, err)
 	require.Empty(t, dashboards)
-	require.Error(t, client.PutDashboard(ctx, first.Ref(), Dashboard{ID: "main", Definition: []byte(`{}`)}))
+	require.Error(t, client.PutDocument(ctx, DashboardKind, first.Ref(), Document{ID: "main", Definition: []byte(`{}`)}, ""))
 
 	actualKey, owner, _ := before.GetKey(tenant.HashSecret(secret))
 	require.Equal(t, key, *actualKey, "an old view does not change")
@@ -68,22 +68,22 @@ func TestDashboardsBelongToOneTenant(t *testing.T) {
 	ctx, client := startTestClient(t)
 	owner, _ := client.PutTenant(ctx, "a", tenant.Limits{})
 	other, _ := client.PutTenant(ctx, "ab", tenant.Limits{})
-	dashboard := Dashboard{ID: "main", Definition: []byte(`{"panels": []}`)}
-	require.NoError(t, client.PutDashboard(ctx, owner.Ref(), dashboard))
-	dashboards, err := client.ListDashboardsStale(ctx, owner.Ref())
+	dashboard := Document{ID: "main", Definition: []byte(`{"panels": []}`)}
+	require.NoError(t, client.PutDocument(ctx, DashboardKind, owner.Ref(), dashboard, ""))
+	dashboards, err := client.ListDocumentsStale(ctx, DashboardKind, owner.Ref())
 	require.NoError(t, err)
-	require.Equal(t, []Dashboard{dashboard}, dashboards)
-	_, err = client.GetDashboard(ctx, other.Ref(), "main")
+	require.Equal(t, []Document{dashboard}, dashboards)
+	_, err = client.GetDocument(ctx, DashboardKind, other.Ref(), "main")
 	require.True(t, apierror.HasCode(err, "dashboard_not_found"))
 
-	for _, invalid := range []Dashboard{
+	for _, invalid := range []Document{
 		{ID: "a/b", Definition: []byte(`{}`)},
 		{ID: "main", Definition: []byte(`{`)},
-		{ID: "main", Definition: []byte(strings.Repeat("1", MaxDashboardBytes+1))},
+		{ID: "main", Definition: []byte(strings.Repeat("1", DashboardKind.MaxBytes+1))},
 	} {
-		require.True(t, apierror.HasCode(client.PutDashboard(ctx, owner.Ref(), invalid), "invalid_dashboard"))
+		require.True(t, apierror.HasCode(client.PutDocument(ctx, DashboardKind, owner.Ref(), invalid, ""), "invalid_dashboard"))
 	}
-	require.NoError(t, client.DeleteDashboard(ctx, owner.Ref(), "main"))
+	require.NoError(t, client.DeleteDocument(ctx, DashboardKind, owner.Ref(), "main", nil))
 }
 
 func TestRefreshPassesWritesOutsideTheView(t *testing.T) {

@@ -62,7 +62,7 @@ func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {
 		if _, err := leadership.SwapRecord(ctx, record); err == nil {
 			records = append(records, record)
 		}
-		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: "main", Definition: []byte("1")}), metaapi.ErrFull)
+		return errors.Is(c.client.PutDocument(ctx, metastore.DashboardKind, owner.Ref(), metastore.Document{ID: "main", Definition: []byte("1")}, ""), metaapi.ErrFull)
 	})
 
 	// What frees space still works.

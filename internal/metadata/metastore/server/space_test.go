@@ -26,7 +26,7 @@ func TestDefragmentationShrinksTheFileAndKeepsEveryKey(t *testing.T) {
 	overwriteDashboard := func(size int) int64 {
 		writeCount++
 		if owner, err := c.client.PutTenant(ctx, "tenant-0", tenant.Limits{}); err == nil {
-			_ = c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: "history", Definition: fmt.Appendf(nil, `"%0*d"`, size, writeCount)})
+			_ = c.client.PutDocument(ctx, metastore.DashboardKind, owner.Ref(), metastore.Document{ID: "history", Definition: fmt.Appendf(nil, `"%0*d"`, size, writeCount)}, "")
 		}
 		server.Backend().ForceCommit()
 		return server.Backend().SizeInUse()

@@ -28,7 +28,7 @@ func startSmallStore(t *testing.T, retention time.Duration, tenantCount int) (c 
 }
 
 func (c *testCluster) putDashboard(owner tenant.Ref, id string, version, size int) error {
-	return c.client.PutDashboard(c.t.Context(), owner, metastore.Dashboard{ID: id, Definition: fmt.Appendf(nil, `"%0*d"`, size, version)})
+	return c.client.PutDocument(c.t.Context(), metastore.DashboardKind, owner, metastore.Document{ID: id, Definition: fmt.Appendf(nil, `"%0*d"`, size, version)}, "")
 }
 
 // fillShare saves large dashboards until owner has no space for more, and returns their number.
@@ -76,5 +76,5 @@ func TestRewrittenDashboardDoesNotFillTheStoreWithItsHistory(t *testing.T) {
 	})
 	require.True(t, apierror.HasCode(err, "write_share_exceeded"), "%v", err)
 	require.NoError(t, c.putDashboard(owners[1], "main", 0, 60_000))
-	require.NoError(t, c.client.DeleteDashboard(t.Context(), owners[0], "main"))
+	require.NoError(t, c.client.DeleteDocument(t.Context(), metastore.DashboardKind, owners[0], "main", nil))
 }

@@ -33,6 +33,7 @@ const (
 	UploadLeasePrefix   = RootPrefix + "uploads/"
 	UploadFencePrefix   = RootPrefix + "upload-fences/"
 	DashboardPrefix     = RootPrefix + "dashboards/"
+	DocumentPrefix      = RootPrefix + "documents/"
 	AuditPrefix         = RootPrefix + "audit/"
 	RecordPrefix        = RootPrefix + "records/"
 	BackupPrefix        = RootPrefix + "backups/"

@@ -1,0 +1,45 @@
+package metastore
+
+import (
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// DocumentKind is one kind of tenants' documents. Each kind has its own IDs and limits, and all share the budgets of tenant space.
+type DocumentKind struct {
+	// MaxBytes is the maximum size of one definition, and MaxCount the maximum number of documents per tenant.
+	MaxBytes, MaxCount int
+	// name and pluralName are in snake case, and part of error codes.
+	name, pluralName  string
+	prefix            string
+	minClusterVersion int
+}
+
+// The kinds of documents. Each must be in documentKinds and in docs/formats/metadata.md.
+var (
+	DashboardKind  = DocumentKind{MaxBytes: 64 << 10, MaxCount: 200, name: "dashboard", pluralName: "dashboards", prefix: schema.DashboardPrefix}
+	AlertKind      = newDocumentKind("alert", "alerts", 16<<10, 1000)
+	AlertStateKind = newDocumentKind("alert_state", "alert_states", 256<<10, 2000)
+	SilenceKind    = newDocumentKind("silence", "silences", 4<<10, 500)
+)
+
+// documentKinds are counted in a tenant's account, and deleted with the tenant.
+var documentKinds = []DocumentKind{DashboardKind, AlertKind, AlertStateKind, SilenceKind}
+
+// newDocumentKind returns a kind that is written from cluster version 3 on.
+func newDocumentKind(name, pluralName string, maxBytes, maxCount int) DocumentKind {
+	return DocumentKind{
+		MaxBytes: maxBytes, MaxCount: maxCount, name: name, pluralName: pluralName,
+		prefix: schema.DocumentPrefix + name + "/", minClusterVersion: release.ClusterVersion3,
+	}
+}
+
+// formatName returns the name for messages.
+func (k DocumentKind) formatName() string { return strings.ReplaceAll(k.name, "_", " ") }
+
+func (k DocumentKind) formatPrefix(owner tenant.Ref) string {
+	return formatTenantPath(k.prefix, owner) + "/"
+}
