@@ -172,7 +172,7 @@ func measureFiles(names []string) (totalBytes int64, err error) {
 			continue
 		}
 		info, err := os.Stat(name)
-		if _, tableErr := tenant.ParseTable(name); tableErr == nil && (err != nil || info.IsDir()) {
+		if table, tableErr := tenant.ParseTable(name); tableErr == nil && table.IsBuiltin() && (err != nil || info.IsDir()) {
 			return 0, fmt.Errorf("%s is not a file: to choose the table, use --table %[1]s", name)
 		} else if err != nil {
 			return 0, err

@@ -69,13 +69,3 @@ func TestNewKey(t *testing.T) {
 		require.Error(t, err)
 	}
 }
-
-func TestParseTable(t *testing.T) {
-	for _, expected := range Tables {
-		actual, err := ParseTable(expected.String())
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
-	_, err := ParseTable("metrics")
-	require.Error(t, err)
-}

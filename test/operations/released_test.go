@@ -67,7 +67,7 @@ func (a fixtureAccount) sendRequest(t *testing.T, c *client.Client, requestIndex
 		fields["_time"] = eventTime
 		require.NoError(t, json.NewEncoder(&body).Encode(fields))
 	}
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		_, err := c.Ingest(t.Context(), client.IngestRequest{Table: table, Body: body.Bytes(), IdempotencyKey: "key", OmitIdempotencyKey: a.HasKeylessLogs && table == tenant.Logs})
 		require.NoError(t, err)
 	}
@@ -86,7 +86,7 @@ func runOnCluster(t *testing.T, cluster *devclustertest.Cluster, arguments ...st
 }
 
 func waitForFixtureRequests(t *testing.T, c *client.Client, requestCount int) {
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		require.Eventually(t, func() bool {
 			response, err := c.Query(t.Context(), api.QueryRequest{SQL: "SELECT number FROM " + table.String()})
 			return err == nil && len(response.Rows) >= requestCount*fixtureRequestEventCount
@@ -183,7 +183,7 @@ func requireFixtureEvents(t *testing.T, c *client.Client) {
 		require.NoError(t, err)
 		return response.Rows
 	}
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		rows := query(fmt.Sprintf("SELECT * FROM %s ORDER BY _time", table))
 		require.Len(t, rows, fixtureRequestCount*fixtureRequestEventCount)
 		for number, row := range rows {

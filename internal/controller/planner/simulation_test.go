@@ -48,7 +48,7 @@ func (s simulation) assignWriters() [][]streamShare {
 			loads[writer] += rate / float64(shardSize)
 			for table, share := range []float64{0.6, 0.3, 0.1} {
 				writers[writer] = append(writers[writer], streamShare{
-					stream:        newStream(rank, tenant.Table(table)),
+					stream:        newStream(rank, tenant.BuiltinTables[table]),
 					rowsPerCommit: rate * share / float64(shardSize) * s.commitInterval.Seconds(),
 				})
 			}
@@ -102,7 +102,7 @@ func TestSimulatedDaysKeepFewFiles(t *testing.T) {
 	require.Equal(t, m.rowCount, rowCount)
 	// Apart from one file per stream and day, a final file has at least half the target size.
 	_, finalCount, _ := countFiles(m.final)
-	require.LessOrEqual(t, int64(finalCount), dayCount*tenantCount*tenant.TableCount+rowCount*bytesPerEvent/(m.policy.TargetFileSize/2))
+	require.LessOrEqual(t, int64(finalCount), dayCount*tenantCount*int64(len(tenant.BuiltinTables))+rowCount*bytesPerEvent/(m.policy.TargetFileSize/2))
 	counts, _, _ := countFiles(m.entries)
 	require.LessOrEqual(t, computeMedian(counts), 32, "only the last 31 minutes are below the final tier")
 }

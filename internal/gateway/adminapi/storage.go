@@ -32,7 +32,7 @@ func (a *API) reportStorage(w http.ResponseWriter, r *http.Request) error {
 	}
 	dates := records.BuildLog(now.ClusterTime)
 	report := api.StorageReport{Days: []api.StoredDay{}}
-	for _, table := range tenant.Tables {
+	for _, table := range owner.ListTables() {
 		listing, err := a.Catalog.ListFiles(r.Context(), catalogclient.ListRequest{Tenant: owner.Ref(), Table: table, Start: catalogclient.MinTime, End: catalogclient.MaxTime})
 		if err != nil {
 			return err
@@ -49,16 +49,13 @@ func (a *API) reportStorage(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) listFiles(w http.ResponseWriter, r *http.Request) error {
-	table := tenant.Logs
-	if name := r.URL.Query().Get("table"); name != "" {
-		var err error
-		if table, err = tenant.ParseTable(name); err != nil {
-			return apierror.New(apierror.Invalid, "unknown_table", "%v", err)
-		}
-	}
 	owner, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return err
+	}
+	table, err := owner.FindTable(cmp.Or(r.URL.Query().Get("table"), tenant.Logs.String()))
+	if err != nil {
+		return apierror.New(apierror.Invalid, "unknown_table", "%v", err)
 	}
 	listing, err := a.Catalog.ListFiles(r.Context(), catalogclient.ListRequest{Tenant: owner.Ref(), Table: table, Start: catalogclient.MinTime, End: catalogclient.MaxTime})
 	if err != nil {

@@ -172,7 +172,7 @@ func IsIngestPath(path string) bool {
 }
 
 func (a *API) registerRoutes() {
-	for _, table := range tenant.Tables { // Unlike a wildcard, a literal path is matched without an allocation.
+	for _, table := range tenant.BuiltinTables { // Unlike a wildcard, a literal path is matched without an allocation.
 		a.handleIngest("POST /v1/ingest/"+table.String(), "json", nativeProtocol{table})
 	}
 	a.mux.AddRoute("POST /v1/ingest/{table}", serveUnknownTable)

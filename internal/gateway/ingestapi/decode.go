@@ -192,7 +192,7 @@ func computeRequestID(owner tenant.Ref, table tenant.Table, idempotencyKey strin
 	var buffer [192]byte
 	bodyHash := xxh3.Hash128(decoded).Bytes()
 	input := binary.LittleEndian.AppendUint64(append(buffer[:0], bodyHash[:]...), owner.Incarnation)
-	input = append(input, byte(table), byte(len(owner.ID)))
+	input = append(table.AppendIdentity(input), byte(len(owner.ID)))
 	input = append(append(input, owner.ID...), idempotencyKey...)
 	hash := sha256.Sum256(input)
 	return batch.RequestID(hash[:])

@@ -18,7 +18,7 @@ type nativeProtocol struct {
 }
 
 func serveUnknownTable(_ http.ResponseWriter, r *http.Request) error {
-	_, err := tenant.ParseTable(r.PathValue("table"))
+	_, err := new(tenant.Tenant).FindTable(r.PathValue("table"))
 	return apierror.New(apierror.NotFound, "unknown_table", "%v", err)
 }
 

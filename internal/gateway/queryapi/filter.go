@@ -29,7 +29,7 @@ type filterQuery struct {
 
 // newFilterQuery returns the statement "prefix TABLE WHERE filter suffix".
 func newFilterQuery(caller auth.Caller, prefix string, filter api.EventFilter, suffix string, options api.ReadOptions) (*filterQuery, error) {
-	table, err := tenant.ParseTable(cmp.Or(filter.Table, tenant.Logs.String()))
+	table, err := caller.Tenant.FindTable(cmp.Or(filter.Table, tenant.Logs.String()))
 	if err != nil {
 		return nil, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "%v", err)
 	}

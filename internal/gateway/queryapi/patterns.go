@@ -200,7 +200,7 @@ func (c *patternCounter) newRangeQuery(timeRange api.TimeRange, counts string, z
 		item = "log_pattern(" + item + ")"
 	}
 	var tables []string
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		tables = append(tables, fmt.Sprintf("%[1]s AS (SELECT * FROM %[1]s WHERE true%s)", table, formatTimeBounds(timeRange)))
 	}
 	sample := ""

@@ -8,13 +8,14 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
 	t.Parallel()
 	index, pack := NewReplica(nil, nil), catalogtest.NewPack(4*chunkCapacity, 0)
 	for item := range pack.Segments {
-		pack.Segments[item].Table = 0
+		pack.Segments[item].Table = tenant.Logs
 	}
 	pack.Segments[1].RowCount = 0
 	index.Apply(&packmeta.EntryUpdate{Snapshot: 5, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: 5}}})

@@ -108,7 +108,7 @@ func TestIndexMatchesModel(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, earlierFiles, listing.Files, "a selection is unaffected by later changes")
 
-				request := catalogtest.NewListRequest(tenant.Table(rapid.IntRange(0, 1).Draw(t, "table")))
+				request := catalogtest.NewListRequest(tenant.BuiltinTables[rapid.IntRange(0, 1).Draw(t, "table")])
 				request.Start = rapid.Int64Range(0, 3000).Draw(t, "start")
 				request.End = request.Start + rapid.Int64Range(0, 3000).Draw(t, "length")
 				earlier, earlierFiles = m.index.selectFiles(&request), m.index.ListFiles(request).Files

@@ -49,14 +49,14 @@ func EncodePack(pack *Pack) []byte {
 
 // appendSegment encodes s relative to the previous segment. Time differences may overflow; decoding reverses that.
 func appendSegment(b []byte, s, previous *Segment) []byte {
-	flags := byte(s.Table)
+	flags := s.Table.Code()
 	if s.Tenant != previous.Tenant {
 		flags |= segmentHasTenant
 	}
 	if s.NewestRevision != 0 {
 		flags |= segmentHasRevisions
 	}
-	b = append(b, flags)
+	b = s.Table.AppendName(append(b, flags))
 	if flags&segmentHasTenant != 0 {
 		b = appendTenant(b, s.Tenant)
 	}
@@ -121,7 +121,9 @@ func readTenant(d *frame.Decoder) tenant.Ref {
 
 func readSegment(d *frame.Decoder, s, previous *Segment) {
 	flags := d.ReadUint8()
-	s.Table = tenant.Table(flags & segmentTableMask)
+	table, err := tenant.DecodeTable(flags&segmentTableMask, d.ReadString)
+	d.Fail(err)
+	s.Table = table
 	s.Tenant = previous.Tenant
 	if flags&segmentHasTenant != 0 {
 		s.Tenant = readTenant(d)

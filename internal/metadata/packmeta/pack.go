@@ -99,7 +99,7 @@ func (s Stream) Compare(other Stream) int {
 	if s.Tenant.ID != other.Tenant.ID {
 		return strings.Compare(s.Tenant.ID, other.Tenant.ID)
 	}
-	return cmp.Or(cmp.Compare(s.Tenant.Incarnation, other.Tenant.Incarnation), cmp.Compare(s.Table, other.Table))
+	return cmp.Or(cmp.Compare(s.Tenant.Incarnation, other.Tenant.Incarnation), s.Table.Compare(other.Table))
 }
 
 // String formats s as "ID@incarnation/table".
@@ -146,7 +146,7 @@ func (p *Pack) Validate() error {
 	}
 	for index := range p.Segments {
 		s := &p.Segments[index]
-		if !isInside(s.Offset, s.Size) || !s.Table.IsValid() || s.RowCount < 0 || s.MinTime > s.MaxTime ||
+		if !isInside(s.Offset, s.Size) || s.RowCount < 0 || s.MinTime > s.MaxTime ||
 			s.FooterSize < 0 || s.OldestRevision < 0 || s.OldestRevision > s.NewestRevision {
 			return fmt.Errorf("pack %s of %d bytes has the invalid segment %d: %+v", p.Object, p.Size, index, *s)
 		}

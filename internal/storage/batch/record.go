@@ -127,8 +127,8 @@ func appendFlag(dst []byte, isSet bool) []byte {
 // appendEnvelope appends the header, the sections of body and the checksum.
 func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
 	start, version := len(dst), header.selectVersion()
-	dst = append(dst, version, byte(header.Table))
-	dst = append(dst, header.RequestID[:]...)
+	dst = append(dst, version, header.Table.Code())
+	dst = header.Table.AppendName(append(dst, header.RequestID[:]...))
 	dst = binary.AppendUvarint(dst, header.Tenant.Incarnation)
 	dst = append(appendCount(dst, len(header.Tenant.ID)), header.Tenant.ID...)
 	dst = appendCount(dst, header.RowCount)
@@ -177,8 +177,9 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
 		return Header{}, stored, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptRecord, actual, expected)
 	}
-	header.Table, header.RequestID = tenant.Table(content[1]), GetRequestID(content)
+	header.RequestID = GetRequestID(content)
 	input := reader{data: content, offset: fixedBytes}
+	header.Table, err = tenant.DecodeTable(content[1], func() string { return string(input.readBytes(input.readCount(tenant.MaxTableNameLength))) })
 	header.Tenant.Incarnation = input.readUvarint()
 	header.Tenant.ID = string(input.readBytes(input.readCount(math.MaxUint8)))
 	header.RowCount = input.readCount(maxBodyBytes)
@@ -202,7 +203,7 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	}
 	stored.main = content[input.offset:]
 	header.BodyBytes = len(stored.packed) + input.readCount(maxBodyBytes) // An s2 block starts with its decoded length.
-	if input.hasFailed || header.Table >= tenant.TableCount {
+	if input.hasFailed || err != nil {
 		return Header{}, stored, fmt.Errorf("%w: invalid header", ErrCorruptRecord)
 	}
 	return header, stored, nil

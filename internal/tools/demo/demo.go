@@ -89,7 +89,7 @@ func sendEvents(ctx context.Context, sender *client.Client, table tenant.Table, 
 func findStartTime(ctx context.Context, owner *client.Client) (time.Time, error) {
 	now := clock.Now()
 	start := now.Add(-history)
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		result, err := owner.Query(ctx, api.QueryRequest{
 			SQL: "SELECT max(_time) FROM " + table.String(), TimeRange: api.TimeRange{Start: &start, End: &now}, ReadOptions: api.ReadOptions{WaitForIngest: true},
 		})

@@ -22,7 +22,7 @@ const defaultEventsPerSecond = 20_000
 // GetMixTable returns the table of request number requestIndex in the reference
 // mix: 60% logs, 30% spans and 10% events.
 func GetMixTable(requestIndex int) tenant.Table {
-	const logs, spans, events = tenant.Logs, tenant.Spans, tenant.Events
+	logs, spans, events := tenant.Logs, tenant.Spans, tenant.Events
 	return [10]tenant.Table{logs, spans, logs, logs, spans, logs, events, logs, spans, logs}[requestIndex%10]
 }
 

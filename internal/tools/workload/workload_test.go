@@ -37,7 +37,7 @@ func parseEvents(t *testing.T, body []byte) (events []map[string]any) {
 }
 
 func TestShapesContainReferenceEvents(t *testing.T) {
-	for _, table := range tenant.Tables {
+	for _, table := range tenant.BuiltinTables {
 		referenceBody := workload.NewGenerator(workload.Config{Seed: 3}).AppendEvents(nil, table, 300)
 		reference := parseEvents(t, referenceBody)
 		for _, shape := range workload.Shapes[1:] {

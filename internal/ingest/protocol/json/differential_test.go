@@ -173,7 +173,7 @@ func compareWithStandardLibrary(t require.TestingT, body []byte) {
 func TestWorkloadMatchesStandardLibrary(t *testing.T) {
 	for _, shape := range workload.Shapes {
 		generator := workload.NewGenerator(workload.Config{Seed: 11, Shape: shape})
-		for _, table := range tenant.Tables {
+		for _, table := range tenant.BuiltinTables {
 			compareWithStandardLibrary(t, generator.AppendEvents(nil, table, 300))
 		}
 	}

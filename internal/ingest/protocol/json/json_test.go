@@ -110,7 +110,7 @@ func TestEventTime(t *testing.T) {
 }
 
 func TestSelfIdentifying(t *testing.T) {
-	never, inSpans, always := [2]bool{}, [2]bool{tenant.Spans: true}, [2]bool{true, true}
+	never, inSpans, always := [2]bool{}, [2]bool{false, true}, [2]bool{true, true}
 	for body, expected := range map[string][2]bool{
 		`{"a":1}`:                                        never,
 		`{"ts":"2027-01-08T04:00:00.000Z"}`:              never,
@@ -127,7 +127,7 @@ func TestSelfIdentifying(t *testing.T) {
 		for _, table := range []tenant.Table{tenant.Logs, tenant.Spans} {
 			result, err := json.Decode([]byte(body), protocol.Options{Table: table})
 			require.NoError(t, err)
-			require.Equal(t, expected[table], result.SelfIdentifying, "%s in %s", body, table)
+			require.Equal(t, expected[table.Code()], result.SelfIdentifying, "%s in %s", body, table)
 			result.Release()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -32,7 +33,7 @@ type batch struct {
 
 // getBatchKey returns the part of request that all requests of a batch have in common. A tenant thus waits only for itself.
 func getBatchKey(request ListRequest) ListRequest {
-	if request.Table, request.Start, request.End = 0, 0, 0; request.AllowIncomplete {
+	if request.Table, request.Start, request.End = tenant.Logs, 0, 0; request.AllowIncomplete {
 		request.AfterSnapshot = 0
 	}
 	return request

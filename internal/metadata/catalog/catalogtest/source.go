@@ -24,7 +24,7 @@ func NewPack(segmentCount int, startTime int64) *packmeta.Pack {
 	pack := &packmeta.Pack{Object: packmeta.NewObjectName(int64(1)), Locations: []string{"a", "b"}, Size: int64(segmentCount)}
 	for index := range int64(segmentCount) {
 		pack.Segments = append(pack.Segments, packmeta.Segment{
-			Tenant: Tenant, Table: tenant.Table(index % 2), Offset: index, Size: 1, RowCount: 1, MinTime: startTime + index, MaxTime: startTime + index + 10,
+			Tenant: Tenant, Table: tenant.BuiltinTables[index%2], Offset: index, Size: 1, RowCount: 1, MinTime: startTime + index, MaxTime: startTime + index + 10,
 		})
 	}
 	return pack

@@ -76,6 +76,13 @@ func (d *Decoder) Finish() error {
 	return nil
 }
 
+// Fail makes [Decoder.Finish] return err, unless err is nil or an error has already occurred.
+func (d *Decoder) Fail(err error) {
+	if d.err == nil {
+		d.err = err
+	}
+}
+
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() byte { return d.cursor.ReadUint8() }
 
