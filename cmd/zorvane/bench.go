@@ -15,22 +15,24 @@ import (
 )
 
 type benchCommand struct {
-	DataDir    string               `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
-	URL        []string             `env:"-" help:"URLs of the gateways. ZORVANE_URL is ignored, because it may name a production cluster."`
-	AdminToken string               `help:"Admin token, with --url."`
-	CPUNode    []string             `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
-	Secret     string               `help:"Cluster secret, with --cpu-node."`
-	JSON       bool                 `name:"json" help:"Print the report as JSON, and as text on standard error."`
-	Load       bench.Config         `embed:""`
-	Isolation  bench.ScenarioConfig `embed:"" group:"Isolation scenarios"`
-	Query      bench.QueryConfig    `embed:"" group:"Query benchmarks"`
+	DataDir         string               `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
+	URL             []string             `env:"-" help:"URLs of the gateways. ZORVANE_URL is ignored, because it may name a production cluster."`
+	AdminToken      string               `help:"Admin token, with --url."`
+	CPUNode         []string             `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
+	Secret          string               `help:"Cluster secret, with --cpu-node or --history-events."`
+	Metastore       []string             `help:"Client URLs of the metastore, with --url and --history-events."`
+	ObjectEndpoints []string             `placeholder:"NAME=URL" help:"Endpoints of the object-store nodes, with --url and --history-events."`
+	JSON            bool                 `name:"json" help:"Print the report as JSON, and as text on standard error."`
+	Load            bench.Config         `embed:""`
+	Isolation       bench.ScenarioConfig `embed:"" group:"Isolation scenarios"`
+	Query           bench.QueryConfig    `embed:"" group:"Query benchmarks"`
 }
 
 func (c *benchCommand) loadTarget() (bench.Target, error) {
 	if len(c.URL) == 0 {
 		return bench.LoadTarget(c.DataDir)
 	}
-	target := bench.Target{GatewayURLs: c.URL, AdminToken: c.AdminToken, Secret: c.Secret}
+	target := bench.Target{GatewayURLs: c.URL, AdminToken: c.AdminToken, Secret: c.Secret, MetastoreURLs: c.Metastore, ObjectEndpoints: c.ObjectEndpoints}
 	for _, pair := range c.CPUNode {
 		role, url, _ := strings.Cut(pair, "=")
 		target.Nodes = append(target.Nodes, devcluster.Node{Name: pair, Role: role, InternalURL: url})

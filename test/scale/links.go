@@ -1,13 +1,12 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"os"
 	"path"
-	"path/filepath"
 
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/tools/directload"
 )
 
 // appendLinks appends linkCount packs for each of packs. Their objects are those that link-objects creates.
@@ -26,16 +25,24 @@ func appendLinks(packs []*packmeta.Pack, linkCount uint8) []*packmeta.Pack {
 func formatLinkName(name string, index uint8) string { return fmt.Sprintf("%08x%s", index, name[8:]) }
 
 type linkObjectsCommand struct {
-	BucketDirectory string `required:"" type:"existingdir" help:"Directory of an object store's bucket, which has only the objects of load-files."`
-	Links           uint8  `required:"" help:"The value that load-files had."`
+	clusterFlags
+	Name            string `required:"" help:"Name of the object store's endpoint."`
+	BucketDirectory string `required:"" type:"existingdir" help:"Directory of its bucket."`
 }
 
-func (c *linkObjectsCommand) Run() error {
-	paths, err := filepath.Glob(filepath.Join(c.BucketDirectory, packmeta.PackObjectPrefix, "*"))
-	for _, original := range paths {
-		for index := range c.Links {
-			err = errors.Join(err, os.Link(original, filepath.Join(filepath.Dir(original), formatLinkName(filepath.Base(original), index))))
-		}
+func (c *linkObjectsCommand) Run(ctx context.Context) error {
+	_, store, err := c.connect()
+	if err != nil {
+		return err
 	}
-	return err
+	defer store.Close()
+	entries, err := store.ScanEntries(ctx)
+	if err != nil {
+		return err
+	}
+	var packs []*packmeta.Pack
+	for entry := range entries.ScannedEntries {
+		packs = append(packs, entry.Pack)
+	}
+	return directload.LinkObjects(packs, c.Name, c.BucketDirectory)
 }

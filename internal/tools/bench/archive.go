@@ -41,7 +41,7 @@ type archive struct {
 
 // getRate returns the events per second at which the archive's logs have the rows of a scan.
 func (a *archive) getRate() float64 {
-	return fullScanRows * a.config.Rate / fullRate / tableShares[tenant.Logs] / archiveWindow.Seconds()
+	return fullScanRows * a.getTotalRate() / fullRate / tableShares[tenant.Logs] / archiveWindow.Seconds()
 }
 
 // runScans runs each of archiveScans once, without caches.

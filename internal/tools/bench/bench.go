@@ -15,9 +15,12 @@ import (
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
+const idleRequestEvents = 10
+
 // Config holds the flags of the main job.
 type Config struct {
 	Tenants          int            `default:"4000" help:"Number of tenants. Their traffic follows Zipf(1.1)."`
+	IdleTenants      int            `help:"Further tenants of this driver, which each send 10 events a minute."`
 	Rate             float64        `default:"100000" help:"Events per second from this driver. 0 sends as fast as --concurrency allows."`
 	Duration         time.Duration  `default:"30s" help:"Length of the load."`
 	RequestEvents    int            `default:"250" help:"Events per request."`
@@ -29,10 +32,10 @@ type Config struct {
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
 	Windows          string         `default:"short" enum:"short,mixed" help:"Windows of the dashboards: short is 15 minutes. mixed is 15 minutes to 7 days, with the range in the request or in the SQL."`
 	AlignRanges      bool           `help:"Round the start of each window down to the dashboard's time bucket, as the web UI does."`
-	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It restarts the catalogs."`
+	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It restarts the catalogs of a development cluster, and waits for those of another to stop."`
 	LateFraction     float64        `help:"Fraction of requests whose events are 1 s to 6 h old."`
 	ReplaceWorkersAt time.Duration  `help:"Kill every query worker of the development cluster after this time, so that empty ones replace them."`
-	Disturbances     time.Duration  `help:"After --duration, judge the gates in periods of this length: calm; a spike, scans and failing writers at once; new query workers; a paused zone, if there are several; and no metastore quorum. It needs --history-events."`
+	Disturbances     time.Duration  `help:"After --duration, judge the gates in periods of this length: calm; a spike, scans and failing writers at once; new query workers; a paused zone, if there are several; and no metastore quorum. It needs --history-events, and injects the faults only into a development cluster."`
 	FreshnessProbes  float64        `default:"2" help:"Requests per second that are polled until they are visible."`
 	Searches         float64        `help:"Searches per second for one old request, over a tenant's whole retention."`
 	Retention        time.Duration  `help:"retention of the tenants (default: the cluster's). Each request is then checked shortly before it expires."`
@@ -58,8 +61,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--retention is %v: expected more than %v", c.Retention, minExpiryMargin)
 	case c.DriverIndex < 0 || c.DriverIndex >= c.DriverCount:
 		return fmt.Errorf("--driver-index is %d: expected 0 to %d", c.DriverIndex, c.DriverCount-1)
-	case c.HistoryEvents > 0 && (c.Rate == 0 || c.DriverCount > 1 || c.Shape != workload.Reference):
-		return errors.New("--history-events needs a --rate, one driver and the reference shape")
+	case c.HistoryEvents > 0 && (c.Rate == 0 || c.Shape != workload.Reference):
+		return errors.New("--history-events needs a --rate and the reference shape")
+	case c.HistoryEvents > 0 && c.DriverCount > 1 && c.Dashboards*c.DriverCount > c.Tenants:
+		return errors.New("with several drivers, --history-events needs a tenant for each of their dashboards")
 	case c.Disturbances > 0 && (c.HistoryEvents == 0 || c.Disturbances < judgedInterval):
 		return fmt.Errorf("--disturbances needs --history-events, and at least %v", judgedInterval)
 	case c.LateFraction > 0 && c.Retention != 0:
@@ -79,6 +84,17 @@ func (d *Driver) RunMainJob(ctx context.Context, tenants []*Tenant, end time.Tim
 	group.Go(func() { d.verifyBeforeExpiry(ctx, tenants, end) })
 	group.Wait()
 }
+
+// newIdleLoad returns the load of tenants that each send one small request a minute.
+func (d *Driver) newIdleLoad(tenants []*Tenant) IngestLoad {
+	load := d.NewIngestLoad(tenants)
+	load.IsUniform, load.RequestEvents, load.ProbeRate = true, idleRequestEvents, 0
+	load.GetRate = func(time.Duration) float64 { return float64(len(tenants)*idleRequestEvents) / time.Minute.Seconds() }
+	return load
+}
+
+// getTotalRate returns the events per second of all drivers.
+func (d *Driver) getTotalRate() float64 { return d.config.Rate * float64(d.config.DriverCount) }
 
 // newRandom returns a source that differs between drivers and between calls.
 func (d *Driver) newRandom() *rand.Rand {

@@ -160,10 +160,11 @@ func (d *Driver) queryPanel(ctx context.Context, board dashboard, p panel, end, 
 	return response.Stats, nil
 }
 
-// formatCount returns the start of a statement whose first column, n, counts only this driver's events.
+// formatCount returns the start of a statement whose first column, n, counts only this driver's events, and those of the
+// history, which the driver of a tenant's dashboard has loaded.
 func (d *Driver) formatCount() string {
 	if d.config.DriverCount > 1 {
-		return "SELECT count(*) FILTER (WHERE " + d.getOwnNumbers().formatPredicate() + ") AS n"
+		return "SELECT count(*) FILTER (WHERE " + d.getOwnNumbers().formatPredicate() + " OR " + RequestField + " IS NULL) AS n"
 	}
 	return "SELECT count(*) AS n"
 }

@@ -40,7 +40,7 @@ func (t *Tenant) computeDigest(table tenant.Table) (sum digest) {
 // answers all but the first. A query by request would read every file once per driver.
 func (d *Driver) queryDigest(ctx context.Context, t *Tenant, table tenant.Table) (digest, error) {
 	response, err := d.query(ctx, d.admin, t, api.QueryRequest{SQL: fmt.Sprintf(
-		"SELECT %[1]s - %[1]s %% %[2]d, count(*), sum(user_id), sum((%[1]s %% %[3]d) * (%[1]s %% %[3]d) %% %[3]d) FROM %[4]s GROUP BY 1",
+		"SELECT %[1]s - %[1]s %% %[2]d, count(*), sum(user_id), sum((%[1]s %% %[3]d) * (%[1]s %% %[3]d) %% %[3]d) FROM %[4]s WHERE %[1]s >= 0 GROUP BY 1",
 		RequestField, requestNumbersPerDriver, digestModulus, table)})
 	for _, row := range response.Rows {
 		if parseInteger(row[0]) == d.getOwnNumbers().first {

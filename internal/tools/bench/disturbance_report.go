@@ -39,6 +39,9 @@ func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
 	start, end := r.periods[0].start, time.Now()
 	checks = append(checks, newMinCheck("spike: accepted at first try, %", r.spiker.computeFirstTryPercentage(), minSpikeFirstTryPercentage).markAsGate())
 	addGate("spike: ingest p99, ms", r.Summarize([]*Tenant{r.spiker}, start, end).Ingest.P99, promisedIngest)
+	if r.archive == nil {
+		return checks
+	}
 	for index, s := range r.archive.scanSamples {
 		checks = append(checks, Check{
 			Name: "scan of " + archiveScans[index].name + ", ms", Value: s.latency.Seconds() * 1e3, Limit: maxScanLatency,

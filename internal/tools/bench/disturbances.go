@@ -31,8 +31,9 @@ type disturbance struct {
 // disturbanceRun holds the tenants that disturb the others, and the periods that have passed.
 type disturbanceRun struct {
 	*Driver
-	target  Target
-	spiker  *Tenant
+	target Target
+	spiker *Tenant
+	// archive is nil in every driver but the first.
 	archive *archive
 	pool    *BodyPool
 	periods []judgedPeriod
@@ -44,21 +45,29 @@ type judgedPeriod struct {
 }
 
 func (d *Driver) newDisturbanceRun(ctx context.Context, target Target) (*disturbanceRun, error) {
-	spikers, spikerErr := d.CreateTenants(ctx, "spike", 1, map[string]any{"ingest_events_per_second": int64(2*d.getSpikeRate()) + 1})
-	archives, archiveErr := d.CreateTenants(ctx, "archive", 1, nil)
-	r := &disturbanceRun{Driver: d, target: target, spiker: spikers[0], archive: &archive{Driver: d, tenant: archives[0]}}
+	quota := int64(2*d.getSpikeRate()*float64(d.config.DriverCount)) + 1
+	spikers, err := d.CreateTenants(ctx, "spike", 1, map[string]any{"ingest_events_per_second": quota})
+	if target.DataDirectory == "" {
+		target.Nodes = nil
+	}
+	r := &disturbanceRun{Driver: d, target: target, spiker: spikers[0]}
+	if d.config.DriverIndex == 0 {
+		archives, archiveErr := d.CreateTenants(ctx, "archive", 1, nil)
+		r.archive, err = &archive{Driver: d, tenant: archives[0]}, errors.Join(err, archiveErr)
+	}
 	r.pool = d.NewBodyPool(d.NewIngestLoad(nil).BodyFormat, poolEventCount/d.config.RequestEvents+1, time.Minute)
-	return r, errors.Join(spikerErr, archiveErr)
+	return r, err
 }
 
 func (d *Driver) getSpikeRate() float64 { return fullSpikeRate * d.config.Rate / fullRate }
 
-// listDisturbances returns the periods that follow the warm-up. A cluster of one zone has no loss of a zone.
+// listDisturbances returns the periods that follow the warm-up. A development cluster of one zone has no loss of a zone.
+// The target of any other cluster has no nodes to signal, so its operator injects the faults at these times.
 func (r *disturbanceRun) listDisturbances() []disturbance {
 	wait := func(context.Context, time.Time) (time.Time, error) { return time.Now(), nil }
 	all := []disturbance{{name: "calm", run: wait}, {name: "three failures", run: r.runThreeFailures}, {name: "new workers", run: r.runNewWorkers}}
-	firstZone := r.target.Nodes[0].Zone
-	if zone := r.target.selectNodeNames(func(n devcluster.Node) bool { return n.Zone == firstZone }); len(zone) < len(r.target.Nodes) {
+	zone := r.target.selectNodeNames(func(n devcluster.Node) bool { return n.Zone == r.target.Nodes[0].Zone })
+	if len(zone) == 0 || len(zone) < len(r.target.Nodes) {
 		all = append(all, disturbance{name: "zone lost", run: func(ctx context.Context, end time.Time) (time.Time, error) {
 			return time.Now(), r.target.pauseNodes(ctx, zone, end)
 		}}, disturbance{name: "zone back", run: wait})
@@ -75,7 +84,10 @@ func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
 	var searches sync.WaitGroup
 	defer searches.Wait()
 	retry.Sleep(ctx, time.Until(start))
-	searches.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
+	if r.archive != nil {
+		searches.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
+		defer r.archive.scans.Wait()
+	}
 	// The loss of quorum also delays what was sent in the interval before it.
 	lossIndex := slices.IndexFunc(r.listDisturbances(), func(d disturbance) bool { return d.name == noQuorum })
 	lossStart := start.Add(time.Duration(lossIndex) * r.config.Disturbances)
@@ -91,7 +103,6 @@ func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
 		r.periods = append(r.periods, judgedPeriod{period{judgedStart, end.Add(-maxPanelLatency * time.Millisecond)}, current.name})
 		retry.Sleep(ctx, time.Until(end))
 	}
-	r.archive.scans.Wait()
 	return ctx.Err()
 }
 
@@ -105,7 +116,9 @@ func (r *disturbanceRun) runThreeFailures(ctx context.Context, end time.Time) (t
 	var spike sync.WaitGroup
 	defer spike.Wait()
 	spike.Go(func() { r.RunIngest(ctx, load, end) })
-	r.archive.scans.Go(func() { r.archive.runScans(ctx) })
+	if r.archive != nil {
+		r.archive.scans.Go(func() { r.archive.runScans(ctx) })
+	}
 	var failing [2][]string
 	for index, name := range r.target.listNodeNames("writer") {
 		if index%failingWriterStride == 0 {
@@ -127,5 +140,5 @@ func (r *disturbanceRun) runNewWorkers(ctx context.Context, end time.Time) (time
 // runWithoutQuorum pauses a majority of the metastore. Panels allow stale snapshots meanwhile.
 func (r *disturbanceRun) runWithoutQuorum(ctx context.Context, end time.Time) (time.Time, error) {
 	start, members := time.Now(), r.target.listNodeNames("metastore")
-	return start, r.target.pauseNodes(ctx, members[:len(members)/2+1], end)
+	return start, r.target.pauseNodes(ctx, members[(len(members)-1)/2:], end)
 }

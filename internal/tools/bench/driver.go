@@ -92,14 +92,19 @@ func (d *Driver) newGatewayClients(maxConnections int) (clients []*client.Client
 
 // CreateTenants creates count tenants with limits, each with a key. group makes their IDs unique within the run.
 func (d *Driver) CreateTenants(ctx context.Context, group string, count int, limits map[string]any) ([]*Tenant, error) {
-	tenants := make([]*Tenant, count)
-	for index := range tenants {
-		tenants[index] = &Tenant{ID: fmt.Sprint(d.tenantPrefix, group, index)}
-	}
+	tenants := d.newTenants(group, count)
 	if d.config.DriverCount > 1 && count > 1 {
 		return tenants, d.createSharedTenants(ctx, group, tenants, limits)
 	}
 	return tenants, d.putTenants(ctx, tenants, limits)
+}
+
+func (d *Driver) newTenants(group string, count int) []*Tenant {
+	tenants := make([]*Tenant, count)
+	for index := range tenants {
+		tenants[index] = &Tenant{ID: fmt.Sprint(d.tenantPrefix, group, index)}
+	}
+	return tenants
 }
 
 // addDefaultLimits returns limits together with those that the driver's flags give every tenant.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -23,7 +22,6 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/tools/devcluster"
 	"github.com/zorvane/zorvane/internal/tools/directload"
 	"github.com/zorvane/zorvane/internal/tools/workload"
 )
@@ -36,12 +34,11 @@ const (
 	developmentBucket, developmentRegion, developmentCopyCount = "zorvane", "us-east-1", 2
 )
 
-// historyLoader uploads the files of a history, and links them in the object stores' directories.
+// historyLoader uploads the files of a history, and collects the packs that link them.
 type historyLoader struct {
 	store   *metastore.Client
 	entries *directload.Loader
 	objects *objstore.Store
-	target  Target
 	owners  map[*Tenant]tenant.Ref
 
 	mutex sync.Mutex
@@ -57,7 +54,7 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 	defer loader.store.Close()
 	windows, rates, load := map[*Tenant]time.Duration{}, map[*Tenant]float64{}, d.NewIngestLoad(tenants)
 	for index, share := range load.computeShares() {
-		rates[tenants[index]] = share * d.config.Rate
+		rates[tenants[index]] = share * d.getTotalRate()
 	}
 	for _, board := range d.listDashboards(tenants, d.config.Dashboards) {
 		windows[board.tenant] = max(windows[board.tenant], board.window)
@@ -74,12 +71,17 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 	}
 	// The load starts when the history ends, unless its generation takes longer.
 	end := time.Now().Add(time.Minute).Truncate(time.Minute)
+	if d.config.StartAt != 0 {
+		end = time.Unix(d.config.StartAt, 0).Truncate(time.Minute)
+	}
 	files := planHistory(windows, rates, end, d.config.HistoryEvents)
 	fmt.Fprintf(progress, "generating %d files of history\n", len(files))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, file := range files {
-		group.Go(func() error { return loader.addFile(groupCtx, file, d.config.Seed+uint64(index)) })
+		group.Go(func() error {
+			return loader.addFile(groupCtx, file, d.config.Seed+uint64(d.config.DriverIndex<<32+index))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -89,7 +91,23 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 		eventCount += pack.Segments[0].RowCount
 	}
 	fmt.Fprintf(progress, "committing %d links with %d events\n", len(loader.packs), eventCount)
-	// The loader must be the controller. The supervisor restarts the catalogs, which then load the entries.
+	// The loader must be the controller.
+	if target.DataDirectory == "" {
+		defer loader.entries.Resign()
+		if err := loader.entries.AddEntries(ctx, loader.packs); err != nil {
+			return err
+		}
+		fmt.Fprintln(progress, "the history is committed: once every driver's is, link it on each object store and start the catalogs")
+		return nil
+	}
+	for _, store := range target.Nodes {
+		if store.Role == "object-store" {
+			if err := directload.LinkObjects(loader.packs, store.Name, filepath.Join(store.DataDir, "objects", developmentBucket)); err != nil {
+				return err
+			}
+		}
+	}
+	// The supervisor restarts the catalogs, which then load the entries.
 	catalogs := target.listNodeNames("catalog")
 	if err = target.signalNodes(catalogs, syscall.SIGSTOP); err == nil {
 		err = loader.entries.AddEntries(ctx, loader.packs)
@@ -105,18 +123,17 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 }
 
 func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error) {
-	endpoints, endpointsErr := devcluster.LoadEndpoints(target.DataDirectory)
-	credentials, credentialsErr := rpc.NewCredentials(target.Secret)
-	if err := errors.Join(endpointsErr, credentialsErr); err != nil {
+	credentials, err := rpc.NewCredentials(target.Secret)
+	if err != nil {
 		return nil, err
 	}
-	flags := objstore.Flags{Endpoints: endpoints.Objects}
+	flags := objstore.Flags{Endpoints: target.ObjectEndpoints}
 	flags.Bucket, flags.Region, flags.Copies = developmentBucket, developmentRegion, developmentCopyCount
 	objects, err := flags.Open(credentials)
 	if err != nil {
 		return nil, err
 	}
-	store, err := metastore.NewClient(endpoints.Metastore, credentials.ClientTLSConfig(), slog.Default())
+	store, err := metastore.NewClient(target.MetastoreURLs, credentials.ClientTLSConfig(), slog.Default())
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +143,7 @@ func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error
 		return nil, err
 	}
 	return &historyLoader{
-		store: store, entries: entries, objects: objects, target: target, owners: map[*Tenant]tenant.Ref{},
+		store: store, entries: entries, objects: objects, owners: map[*Tenant]tenant.Ref{},
 	}, nil
 }
 
@@ -146,28 +163,12 @@ func (l *historyLoader) addFile(ctx context.Context, file *historyFile, seed uin
 		for range linkCount {
 			pack := l.entries.NewPack(packmeta.Stream{Tenant: l.owners[t], Table: file.table}, info)
 			pack.Locations, packs = locations, append(packs, pack)
-			if err := l.linkObject(original, pack); err != nil {
-				return err
-			}
 		}
 	}
+	packs[0].Object = original
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.packs = append(l.packs, packs...)
-	return nil
-}
-
-func (l *historyLoader) linkObject(original string, pack *packmeta.Pack) error {
-	for _, location := range pack.Locations {
-		store, err := l.target.findLocalNode(location)
-		if err != nil {
-			return err
-		}
-		bucketDirectory := filepath.Join(store.DataDir, "objects", developmentBucket)
-		if err := os.Link(filepath.Join(bucketDirectory, original), filepath.Join(bucketDirectory, pack.Object)); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

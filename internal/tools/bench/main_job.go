@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,16 +18,20 @@ type mainJob struct {
 	*Driver
 	target   Target
 	progress io.Writer
-	tenants  []*Tenant
-	cpu      cpuTimeline
+	// tenants are shared by all drivers, and idleTenants belong to this one.
+	tenants, idleTenants []*Tenant
+	cpu                  cpuTimeline
 	// disturbances is nil without Config.Disturbances.
 	disturbances *disturbanceRun
 }
 
 // Run runs the main job and returns its report. Wrong answers and missed gates are in the report, not in the error.
 func Run(ctx context.Context, config Config, target Target, progress io.Writer) (*Report, error) {
-	if target.DataDirectory == "" && (config.HistoryEvents > 0 || config.ReplaceWorkersAt > 0) {
-		return nil, errors.New("--history-events and --replace-workers-at need the development cluster in --data-dir")
+	if target.DataDirectory == "" && config.ReplaceWorkersAt > 0 {
+		return nil, errors.New("--replace-workers-at needs the development cluster in --data-dir")
+	}
+	if config.HistoryEvents > 0 && min(len(target.MetastoreURLs), len(target.ObjectEndpoints)) == 0 {
+		return nil, errors.New("with --url, --history-events needs --secret, --metastore and --object-endpoints")
 	}
 	config.Failover = config.Failover || config.Disturbances > 0
 	j := &mainJob{Driver: NewDriver(config, target), target: target, progress: progress, cpu: cpuTimeline{target: target}}
@@ -52,6 +57,10 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 
 func (j *mainJob) prepareTenants(ctx context.Context) (err error) {
 	fmt.Fprintf(j.progress, "seed %d: creating %d tenants\n", j.config.Seed, j.config.Tenants)
+	j.idleTenants = j.newTenants(fmt.Sprintf("idle%d-", j.config.DriverIndex), j.config.IdleTenants)
+	if err := j.putTenants(ctx, j.idleTenants, nil); err != nil {
+		return err
+	}
 	if j.tenants, err = j.CreateTenants(ctx, "t", j.config.Tenants, nil); err != nil || j.config.HistoryEvents == 0 {
 		return err
 	}
@@ -86,6 +95,12 @@ func (j *mainJob) measureLoad(ctx context.Context) (*Report, error) {
 		}
 		return j.target.killWorkers()
 	})
+	if len(j.idleTenants) > 0 {
+		group.Go(func() error {
+			j.RunIngest(ctx, j.newIdleLoad(j.idleTenants), start.Add(duration))
+			return nil
+		})
+	}
 	fmt.Fprintf(j.progress, "sending for %v\n", duration)
 	j.RunMainJob(ctx, j.tenants, start.Add(duration))
 	if err := group.Wait(); err != nil {
@@ -106,16 +121,17 @@ func (j *mainJob) measureLoad(ctx context.Context) (*Report, error) {
 }
 
 func (j *mainJob) buildReport(start time.Time, duration time.Duration) *Report {
-	report, length := j.Summarize(j.tenants, start, start.Add(duration)), j.config.ReportInterval
-	report.SmallTenantIngest = j.Summarize(j.tenants[len(j.tenants)/2:], start, start.Add(duration)).Ingest
+	tenants := slices.Concat(j.tenants, j.idleTenants)
+	report, length := j.Summarize(tenants, start, start.Add(duration)), j.config.ReportInterval
+	report.SmallTenantIngest = j.Summarize(tenants[len(j.tenants)/2:], start, start.Add(duration)).Ingest
 	for index, before := range j.cpu.readings[:len(j.cpu.readings)-1] {
 		intervalStart := start.Add(time.Duration(index) * length)
-		interval := j.Summarize(j.tenants, intervalStart, intervalStart.Add(length))
+		interval := j.Summarize(tenants, intervalStart, intervalStart.Add(length))
 		interval.CPUSeconds = subtractCPU(j.cpu.readings[index+1], before)
 		report.Intervals = append(report.Intervals, interval)
 	}
 	if j.disturbances != nil {
-		report.Checks, report.Time = j.disturbances.judge(j.tenants), j.buildTimeReport(start, report.Ingest.Count)
+		report.Checks, report.Time = j.disturbances.judge(tenants), j.buildTimeReport(start, report.Ingest.Count)
 	}
 	return report
 }
@@ -132,7 +148,7 @@ func (j *mainJob) verifyAll(ctx context.Context) []string {
 	if j.disturbances != nil {
 		unchecked = append([]*Tenant{j.disturbances.spiker}, unchecked...)
 	}
-	if err := errors.Join(err, j.Verify(ctx, unchecked)); err != nil {
+	if err := errors.Join(err, j.Verify(ctx, slices.Concat(unchecked, j.idleTenants))); err != nil {
 		j.addViolation("the check did not finish: %v", err)
 	}
 	if j.config.Windows == mixedWindows {

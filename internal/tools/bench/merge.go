@@ -31,9 +31,9 @@ func MergeDistributions(parts ...Distribution) Distribution {
 	return merged
 }
 
-// MergeReports combines the reports of drivers that ran at the same time. It leaves out CPU and intervals.
+// MergeReports combines the reports of drivers that ran at the same time. Each check has its worst value. It leaves out CPU.
 func MergeReports(reports ...*Report) *Report {
-	merged := &Report{}
+	merged := &Report{PanelGroups: panelGroups{}}
 	for _, r := range reports {
 		merged.AcknowledgedEvents += r.AcknowledgedEvents
 		merged.EventsPerSecond += r.EventsPerSecond
@@ -46,6 +46,34 @@ func MergeReports(reports ...*Report) *Report {
 		merged.Searches = MergeDistributions(merged.Searches, r.Searches)
 		merged.StoredBytesPerEvent = max(merged.StoredBytesPerEvent, r.StoredBytesPerEvent)
 		merged.Violations = append(merged.Violations, r.Violations...)
+		merged.Seconds = r.Seconds
+		panelGroups(merged.PanelGroups).addGroups(r.PanelGroups)
+		merged.Checks = mergeChecks(merged.Checks, r.Checks)
+		for index, interval := range r.Intervals {
+			if index == len(merged.Intervals) {
+				merged.Intervals = append(merged.Intervals, &Report{})
+			}
+			merged.Intervals[index] = MergeReports(merged.Intervals[index], interval)
+		}
+	}
+	return merged
+}
+
+// mergeChecks keeps, for each name, a check that has failed before one that has passed, and then the one that is worse.
+func mergeChecks(merged, added []Check) []Check {
+	getSeverity := func(c Check) float64 {
+		if c.Passed {
+			return -math.Abs(c.Value - c.Limit)
+		}
+		return 1 + math.Abs(c.Value-c.Limit)
+	}
+	for _, check := range added {
+		index := slices.IndexFunc(merged, func(c Check) bool { return c.Name == check.Name })
+		if index < 0 {
+			merged = append(merged, check)
+		} else if getSeverity(check) > getSeverity(merged[index]) {
+			merged[index] = check
+		}
 	}
 	return merged
 }

@@ -25,6 +25,8 @@ type Target struct {
 	// Nodes and Secret are needed only to measure CPU.
 	Nodes  []devcluster.Node
 	Secret string
+	// MetastoreURLs, ObjectEndpoints and Secret are needed only to load a history.
+	MetastoreURLs, ObjectEndpoints []string
 	// DataDirectory is empty unless the cluster is a development cluster.
 	DataDirectory string
 }
@@ -34,7 +36,11 @@ func LoadTarget(directory string) (target Target, err error) {
 	if target.Secret, target.AdminToken, err = devcluster.ReadSecrets(directory); err != nil {
 		return Target{}, err
 	}
-	target.DataDirectory = directory
+	endpoints, err := devcluster.LoadEndpoints(directory)
+	if err != nil {
+		return Target{}, err
+	}
+	target.DataDirectory, target.MetastoreURLs, target.ObjectEndpoints = directory, endpoints.Metastore, endpoints.Objects
 	target.Nodes, err = devcluster.ReadNodes(directory)
 	for _, n := range target.Nodes {
 		if n.Role == "gateway" {
