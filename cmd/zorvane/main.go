@@ -24,6 +24,7 @@ type commands struct {
 	Context  cli.ContextCommand  `cmd:"" group:"Events" help:"Print the lines of one source around an event."`
 	Patterns cli.PatternsCommand `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
 	Tail     cli.TailCommand     `cmd:"" group:"Events" help:"Print events as they arrive."`
+	Usage    cli.UsageCommand    `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
 
 	Status  cli.StatusCommand  `cmd:"" group:"Administration" help:"Show nodes, partitions and tenants, and fail if the cluster has a problem."`
 	Tenant  cli.TenantCommand  `cmd:"" group:"Administration" help:"Create, change, list and delete tenants."`

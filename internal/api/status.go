@@ -94,6 +94,8 @@ type TenantStatus struct {
 	Limits tenant.Limits `json:"limits"`
 	Usage  Usage         `json:"usage"`
 	Shard  Shard         `json:"shard"`
+	// IsSuspended is [tenant.Tenant.IsSuspended].
+	IsSuspended bool `json:"suspended,omitempty"`
 	// LagBytes is the backlog of the tenant's preferred shared partition, with other tenants' records, and of its overflow partitions.
 	LagBytes int64 `json:"lag_bytes"`
 	// UnreachableGateways names the gateways that are missing from Usage, because they are down, stopped or did not answer.

@@ -25,6 +25,9 @@ type TenantCommand struct {
 	Show    tenantShowCommand    `cmd:"" aliases:"get" help:"Print a tenant's limits, usage and shard as JSON."`
 	List    tenantListCommand    `cmd:"" help:"List the tenants."`
 	Storage tenantStorageCommand `cmd:"" help:"Print a tenant's stored events and bytes per day."`
+	Usage   tenantUsageCommand   `cmd:"" help:"Print the billable usage of one or all tenants, by table and hour."`
+	Suspend tenantSuspendCommand `cmd:"" help:"Refuse a tenant's ingest and queries, and keep its data."`
+	Resume  tenantResumeCommand  `cmd:"" help:"End a tenant's suspension."`
 	Delete  tenantDeleteCommand  `cmd:"" help:"Delete a tenant with its keys, dashboards and events."`
 }
 
@@ -175,9 +178,9 @@ func (c *tenantListCommand) Run(ctx context.Context, streams Streams) error {
 		} else if c.JSON {
 			return writeIndentedJSON(streams.Output, api.TenantList{Tenants: tenants})
 		}
-		rows := [][]string{{"TENANT", "EVENTS/S LIMIT", "QUERY CONCURRENCY", "WEIGHT", "RETENTION"}}
+		rows := [][]string{{"TENANT", "EVENTS/S LIMIT", "QUERY CONCURRENCY", "WEIGHT", "RETENTION", "SUSPENDED"}}
 		for _, t := range tenants {
-			rows = append(rows, formatRow(t.ID, humanize.Comma(t.Limits.IngestEventsPerSecond), t.Limits.QueryConcurrency, t.Limits.Weight, t.Limits.Retention))
+			rows = append(rows, formatRow(t.ID, humanize.Comma(t.Limits.IngestEventsPerSecond), t.Limits.QueryConcurrency, t.Limits.Weight, t.Limits.Retention, t.IsSuspended))
 		}
 		return writeTable(streams.Output, rows)
 	})

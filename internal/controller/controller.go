@@ -16,12 +16,12 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
+	"github.com/zorvane/zorvane/internal/controller/metering"
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
-	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -51,7 +51,7 @@ type Config struct {
 type Entries interface {
 	swap.Entries
 	maintenance.Entries
-	manifest.Index
+	metering.Entries
 	indexing.Entries
 	GetCounts() catalogclient.Counts
 }
@@ -111,6 +111,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	catalogclient.ForceCompaction.Handle(n.Mux, c.serveForcedCompaction)
 	catalogclient.LostIndexProcedure.Handle(n.Mux, c.serveLostIndex)
 	catalogclient.ResolveWithheld.Handle(n.Mux, c.serveWithheldDecision)
+	catalogclient.UpdateUsageProcedure.Handle(n.Mux, c.serveUsageUpdate)
 	catalogclient.GetHealth.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*catalogclient.Health, error) {
 		if t := c.current.Load(); t != nil {
 			return t.getHealth(ctx), nil

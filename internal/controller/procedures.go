@@ -49,6 +49,15 @@ func (c *Controller) serveLostIndex(_ context.Context, lost *catalogclient.LostI
 	return &struct{}{}, nil
 }
 
+// serveUsageUpdate serves [catalogclient.UpdateUsageProcedure].
+func (c *Controller) serveUsageUpdate(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metaapi.ErrNotController
+	}
+	return &struct{}{}, t.usage.UpdateUsage(ctx)
+}
+
 // serveForcedCompaction serves [catalogclient.ForceCompaction].
 func (c *Controller) serveForcedCompaction(ctx context.Context, _ *struct{}) (*struct{}, error) {
 	t := c.current.Load()
@@ -72,5 +81,7 @@ func (t *term) forceCompaction(ctx context.Context) error {
 	if err := t.quarantine.WaitForDeferredClaims(ctx); err != nil {
 		return err
 	}
-	return t.dispatcher.ForceCompaction(ctx)
+	err := t.dispatcher.ForceCompaction(ctx)
+	t.health.ReportResult(ctx, "usage", t.usage.UpdateUsage(ctx)) // It deletes the writers' entries that compaction has emptied.
+	return err
 }

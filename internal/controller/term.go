@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
+	"github.com/zorvane/zorvane/internal/controller/metering"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/retention"
 	"github.com/zorvane/zorvane/internal/controller/sealing"
@@ -18,7 +19,9 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/querycost"
 )
 
 const (
@@ -58,6 +61,7 @@ type term struct {
 	scrubber   *maintenance.Scrubber
 	sealer     *sealing.Sealer
 	indexes    *indexing.Manager
+	usage      *metering.Recorder
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
@@ -79,6 +83,12 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		}
 		return lease.NewObjectName(), lease.Release, nil
 	}}
+	t.usage = metering.NewRecorder(metering.Dependencies{
+		Entries: c.Entries, Views: c.Views, Objects: c.Objects, Swapper: swapper, AcquireName: rewriter.AcquireName, GetTime: t.clock.GetTime, Logger: c.Logger,
+		CollectCosts: func(ctx context.Context, url string, stored *packmeta.UsageCursor) (*querycost.Costs, error) {
+			return querycost.CollectProcedure.Call(ctx, c.rpc, url, stored)
+		},
+	})
 	t.sealer = &sealing.Sealer{Delay: c.SealDelay, Limits: sealing.DefaultLimits(), Entries: c.Entries, Views: c.Views, Rewriter: rewriter, GetTime: t.clock.GetTime}
 	t.retention = &retention.Enforcer{
 		GracePeriod: c.RetentionGracePeriod, Entries: c.Entries, Views: c.Views, Swapper: swapper, Rewriter: rewriter, GetTime: t.clock.GetTime,
@@ -132,6 +142,8 @@ func (t *term) run() {
 		group.Go(func() { t.repeatSweep(ctx, name, interval, ratio, sweep) })
 	}
 	repeat("clock", min(clustertime.Interval, t.SweepInterval), 0, t.clock.Advance)
+	repeat("usage", 2*t.SweepInterval, 0, t.usage.UpdateUsage) // It must be at most a minute late, at any size.
+	repeat("usage compaction", 12*t.SweepInterval, 0, t.usage.CompactUsage)
 	repeat("retention", t.SweepInterval, idleRatio, t.retention.ApplyRetention)
 	repeat("late expiry", 4*t.SweepInterval, idleRatio, t.retention.ReportLateExpiry)
 	repeat("garbage", t.SweepInterval, 0, t.garbage.CollectGarbage) // Its duration is mostly deletions, which must keep up.

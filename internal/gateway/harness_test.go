@@ -21,6 +21,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/usage"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
@@ -226,6 +227,10 @@ type fakeCatalog struct{}
 func (fakeCatalog) ListFiles(_ context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error) {
 	file := catalogclient.File{Object: request.Tenant.ID + "/" + request.Table.String(), Offset: 1, Size: 2, RowCount: 3}
 	return &catalogclient.Listing{Snapshot: 42, Files: []catalogclient.File{file}}, nil
+}
+
+func (fakeCatalog) ReadUsage(context.Context, usage.Selection) (*usage.Page, error) {
+	return &usage.Page{}, nil
 }
 
 func (fakeCatalog) Compact(context.Context) error { return nil }

@@ -26,6 +26,7 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	}
 	s.handleTenant("GET /v1/identity", auth.AnyScope, admin.ServeIdentity)
 	s.handleTenant("GET /v1/usage", auth.AnyScope, s.paceControlRequests(admin.ServeUsage))
+	s.handleTenant("GET /v1/usage/history", auth.AnyScope, s.paceControlRequests(admin.ServeUsageHistory))
 	s.handleTenant("GET /v1/queries", tenant.ScopeRead, s.paceControlRequests(s.queryAPI.ServeQueryList))
 	s.handleTenant("GET /v1/dashboards", tenant.ScopeRead, s.paceControlRequests(dashboards.ServeList))
 	s.handleTenant("GET /v1/dashboards/{id}", tenant.ScopeRead, s.paceControlRequests(dashboards.ServeGet))

@@ -19,6 +19,8 @@ type Tenant struct {
 	// Nonce is random, because incarnations repeat between clusters. It is empty in tenants that early versions created.
 	Nonce  string `json:"nonce,omitempty"`
 	Limits Limits `json:"limits"`
+	// IsSuspended refuses the ingest and the queries of the tenant. No update of its limits changes it.
+	IsSuspended bool `json:"suspended,omitempty"`
 	// EarlierRetention is zero unless an update that omitted the retention has shortened it. It stays in force for the
 	// events that were committed before that update.
 	EarlierRetention EarlierRetention `json:"earlier_retention,omitzero"`

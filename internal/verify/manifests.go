@@ -47,6 +47,10 @@ func (r *Report) countEntry(entry listedEntry) {
 		r.ManifestCount++
 		return
 	}
+	if entry.Tier == packmeta.TierUsage {
+		r.UsageObjectCount++
+		return
+	}
 	r.EntryCount++
 	for _, s := range entry.LiveSegments {
 		r.FileCount, r.RowCount, r.ByteCount = r.FileCount+1, r.RowCount+s.RowCount, r.ByteCount+s.Size

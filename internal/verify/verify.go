@@ -79,8 +79,9 @@ type Problem struct {
 type Report struct {
 	Snapshot   int64 `json:"snapshot"`
 	EntryCount int   `json:"entries"`
-	// ManifestCount is not part of EntryCount, which includes the sealed entries.
+	// ManifestCount and UsageObjectCount are not part of EntryCount, which includes the sealed entries.
 	ManifestCount    int       `json:"manifests"`
+	UsageObjectCount int       `json:"usage_objects"`
 	FileCount        int       `json:"files"`
 	RowCount         int64     `json:"rows"`
 	ByteCount        int64     `json:"bytes"`
@@ -318,6 +319,9 @@ func (v *verifier) checkCopy(ctx context.Context, entry packmeta.Entry, location
 			return KindCorrupt, err
 		}
 		return "", nil
+	}
+	if entry.Tier == packmeta.TierUsage {
+		depth = DepthChecksum // It is no Parquet file.
 	}
 	for _, s := range entry.StoredSegments {
 		if err := checkSegment(data[s.Offset:][:s.Size], s, depth); err != nil && s.Tenant.ID == "" {

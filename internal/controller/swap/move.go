@@ -27,6 +27,9 @@ func (b *Builder) MoveEntries(inputs, outputs []packmeta.Entry) error {
 		if current.Pack != input.Pack || !slices.Equal(current.Removed, input.Removed) || !slices.Equal(current.SoftDeleted, input.SoftDeleted) {
 			return ErrInputChanged
 		}
+		if input.HasUncountedUsage(b.countedRevision) { // A manifest has no ingested bytes.
+			return ErrInputChanged
+		}
 		isManifest := input.Tier == packmeta.TierManifest
 		b.staged[input.Object] = &stagedEntry{Entry: input, isSealed: !isManifest, isUnsealed: isManifest}
 	}

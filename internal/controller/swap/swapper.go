@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
@@ -46,12 +47,17 @@ type Swapper struct {
 	semaphore chan struct{}
 	// views gives the cluster version. Without it, garbage records list no tenants.
 	views clusterview.ViewSource
+	// countedRevision is at most the stored [packmeta.Usage.CountedRevision].
+	countedRevision atomic.Int64
 }
 
 // NewSwapper returns the swapper of one term. views may be nil.
 func NewSwapper(store Store, entries Entries, views clusterview.ViewSource) *Swapper {
 	return &Swapper{store: store, entries: entries, views: views, semaphore: make(chan struct{}, 1)}
 }
+
+// SetCountedRevision lets later swaps delete and seal the entries up to revision, a [packmeta.Usage.CountedRevision] that is committed.
+func (s *Swapper) SetCountedRevision(revision int64) { s.countedRevision.Store(revision) }
 
 // Commit applies what build stages, and returns once the index shows it. build runs again after a conflict. An attempt
 // that timed out may have been applied, so build must stage nothing if it finds its own result.
@@ -65,7 +71,7 @@ func (s *Swapper) Commit(ctx context.Context, build func(*Builder) error) error 
 	for attempt := 1; ; attempt++ {
 		// The version is read before the entries. If a swap changes them in between, the comparison fails.
 		baseRevision := s.entries.GetVersion().SwapRevision
-		builder := &Builder{entries: s.entries, staged: map[string]*stagedEntry{}}
+		builder := &Builder{entries: s.entries, staged: map[string]*stagedEntry{}, countedRevision: s.countedRevision.Load()}
 		if err := build(builder); err != nil || len(builder.staged) == 0 {
 			return err
 		}
@@ -130,6 +136,8 @@ type Builder struct {
 	itemCount int
 	// restoresRows is [packmeta.Swap.RestoresSoftDeletedRows].
 	restoresRows bool
+	// countedRevision is the argument of [packmeta.Entry.HasUncountedUsage].
+	countedRevision int64
 }
 
 // GetEntry returns the entry of object with the changes that are staged.
@@ -185,6 +193,13 @@ func (b *Builder) PurgeItem(object string, item int) bool {
 	return true
 }
 
+// DeleteEmptyEntry deletes an entry that was kept only until its usage was counted.
+func (b *Builder) DeleteEmptyEntry(object string) {
+	if entry, exists := b.GetEntry(object); exists && entry.IsEmpty() && !entry.HasUncountedUsage(b.countedRevision) {
+		b.stage(entry)
+	}
+}
+
 // UpdatePack passes a copy of the pack to update, which may change its tier and locations.
 func (b *Builder) UpdatePack(object string, update func(*packmeta.Pack)) {
 	entry, exists := b.GetEntry(object)
@@ -206,7 +221,7 @@ func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
 		case staged.isSealed:
 			swap.Seal = append(swap.Seal, object)
 			continue
-		case staged.isUnsealed, staged.Removed.Count() == staged.ItemCount() && staged.SoftDeleted.Count() == 0:
+		case staged.isUnsealed, staged.IsEmpty() && !staged.HasUncountedUsage(b.countedRevision):
 			swap.Delete = append(swap.Delete, staged.ConvertToReplaced())
 			continue
 		case staged.isAdded:

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/usage"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -20,6 +21,7 @@ import (
 // Catalog is the part of the catalog's client that the administration endpoints use.
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
+	ReadUsage(ctx context.Context, selection usage.Selection) (*usage.Page, error)
 	Compact(ctx context.Context) error
 	ResolveWithheld(ctx context.Context, decision catalogclient.WithheldDecision) (recordCount int, err error)
 }
@@ -74,6 +76,9 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 		"GET /admin/v1/tenants/{id}/files":         a.listFiles,
 		"GET /admin/v1/tenants/{id}/usage":         a.serveTenantUsage,
 		"GET /admin/v1/tenants/{id}/storage":       a.reportStorage,
+		"PUT /admin/v1/tenants/{id}/suspension":    a.setSuspension,
+		"DELETE /admin/v1/tenants/{id}/suspension": a.setSuspension,
+		"GET /admin/v1/usage":                      a.serveAllUsage,
 		"GET /admin/v1/queries":                    a.serveRunningQueries,
 		"DELETE /admin/v1/queries/{id}":            a.serveRunningQueries,
 		"GET /admin/v1/audit-log":                  a.listAuditEntries,

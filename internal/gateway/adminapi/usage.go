@@ -93,7 +93,7 @@ func (a *API) collectUsage(ctx context.Context, request usageRequest) (usage map
 }
 
 func (a *API) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.TenantStatus {
-	status := api.TenantStatus{ID: owner.ID, Limits: owner.Limits, Shard: a.GetShard(owner.Ref())}
+	status := api.TenantStatus{ID: owner.ID, Limits: owner.Limits, Shard: a.GetShard(owner.Ref()), IsSuspended: owner.IsSuspended}
 	status.Usage.Add(usage)
 	return status
 }

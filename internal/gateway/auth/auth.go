@@ -25,6 +25,7 @@ const (
 	// viewRefreshInterval bounds the metastore reads that unknown keys cause.
 	viewRefreshInterval = 20 * time.Millisecond
 	viewRefreshTimeout  = 2 * time.Second
+	suspendedRetryAfter = 5 * time.Second
 )
 
 var (
@@ -177,7 +178,20 @@ func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scop
 	if scope != AnyScope && !key.HasScope(scope) {
 		return nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
 	}
+	if owner.IsSuspended && scope != AnyScope && scope != tenant.ScopeAdmin {
+		return nil, nil, newSuspensionError(owner, scope)
+	}
 	return owner, view, nil
+}
+
+// newSuspensionError refuses ingest as a throttle, because agents keep their events after a 429, and drop them after a 403.
+func newSuspensionError(owner *tenant.Tenant, scope tenant.Scope) error {
+	if scope != tenant.ScopeIngest {
+		return apierror.New(apierror.Forbidden, "tenant_suspended", "tenant %q is suspended", owner.ID)
+	}
+	failure := apierror.New(apierror.Throttled, "tenant_suspended", "tenant %q is suspended: send the events again once it is resumed", owner.ID)
+	failure.RetryAfter = suspendedRetryAfter
+	return failure
 }
 
 // IsViewUnverified reports whether this gateway may have missed a revocation, because it does not hear from the metastore.

@@ -152,6 +152,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		header.RequestID, times.SentTime = generateRequestID(), header.ReceiptTime
 	}
 	header.SetRequestTimes(times)
+	header.SetRequestSize(len(decoded), result.Batch.RowCount)
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
 	}

@@ -39,8 +39,9 @@ type server struct {
 	ingestWaits waitCounter
 	getView     func() *clusterview.View
 	// scheduler shares the CPU for encoding listings among tenants.
-	scheduler *fairqueue.Scheduler
-	listings  *prometheus.CounterVec
+	scheduler      *fairqueue.Scheduler
+	usageScheduler *fairqueue.Scheduler
+	listings       *prometheus.CounterVec
 }
 
 // Serve registers the catalog's handler and metrics on n. The caller runs replica and freshness.
@@ -48,7 +49,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	metrics := promauto.With(n.Metrics)
 	s := &server{
 		replica: replica, freshness: freshness, ingestWaits: waitCounter{counts: map[tenant.Ref]int{}}, getView: getView,
-		scheduler: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)-1)),
+		scheduler: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)-1)), usageScheduler: fairqueue.NewScheduler(usageSlotCount),
 		listings: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_catalog_listings_total", Help: "File listings by result: linearizable, stale or failed.",
 		}, []string{"result"}),
@@ -67,6 +68,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
 	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
 	catalogclient.QuarantinedProcedure.Handle(n.Mux, s.serveQuarantined)
+	catalogclient.UsageProcedure.Handle(n.Mux, s.serveUsage)
 	catalogclient.PinProcedure.Handle(n.Mux, func(_ context.Context, pin *catalogclient.Pin) (*struct{}, error) {
 		replica.PinCommits(*pin)
 		return &struct{}{}, nil

@@ -125,10 +125,10 @@ func (s *ObjectSet) FindManifest(object string) (manifest packmeta.Entry, isSeal
 	return manifest, isSealed
 }
 
-// Entries iterates over the results of GetEntry in the tiers first to last. The final tier includes manifests and sealed packs.
+// Entries iterates over the results of GetEntry in the tiers first to last. The final tier includes manifests, sealed packs and usage objects.
 func (s *ObjectSet) Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry] {
 	if last == packmeta.TierFinal {
-		last = packmeta.TierManifest
+		last = packmeta.TierCount - 1
 	}
 	return func(yield func(packmeta.Entry) bool) {
 		for _, entries := range s.entries.ByTier[first : last+1] {

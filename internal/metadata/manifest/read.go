@@ -25,9 +25,9 @@ type Store interface {
 	WaitForReadShare(ctx context.Context, flow objstore.Flow) (*objstore.Store, error)
 }
 
-// readVerified returns size bytes of manifest at offset, from any copy in which they have checksum.
-func readVerified(ctx context.Context, objects Store, flow objstore.Flow, manifest *packmeta.Pack, offset, size int64, checksum uint32) ([]byte, error) {
-	object, data := objstore.Object{Name: manifest.Object, Locations: manifest.Locations}, make([]byte, size)
+// ReadVerifiedRange returns size bytes of pack at offset, from any copy in which they have checksum.
+func ReadVerifiedRange(ctx context.Context, objects Store, flow objstore.Flow, pack *packmeta.Pack, offset, size int64, checksum uint32) ([]byte, error) {
+	object, data := objstore.Object{Name: pack.Object, Locations: pack.Locations}, make([]byte, size)
 	store, err := objects.WaitForReadShare(ctx, flow)
 	if err == nil {
 		err = store.ReadInto(ctx, object, offset, data) // Unlike ReadIntactCopy, it is hedged.
@@ -38,7 +38,7 @@ func readVerified(ctx context.Context, objects Store, flow objstore.Flow, manife
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read manifest %s: %w", manifest.Object, err)
+		return nil, fmt.Errorf("read %s %s: %w", pack.Tier, pack.Object, err)
 	}
 	return data, nil
 }
@@ -46,12 +46,12 @@ func readVerified(ctx context.Context, objects Store, flow objstore.Flow, manife
 // ReadSection returns the argument of [DecodeSection].
 func ReadSection(ctx context.Context, store Store, flow objstore.Flow, manifest *packmeta.Pack, item int) ([]byte, error) {
 	section := &manifest.Segments[item]
-	return readVerified(ctx, store, flow, manifest, section.Offset, section.Size, section.Checksum)
+	return ReadVerifiedRange(ctx, store, flow, manifest, section.Offset, section.Size, section.Checksum)
 }
 
 // Read returns the result of [Decode].
 func Read(ctx context.Context, store Store, manifest packmeta.Entry) ([]packmeta.Entry, error) {
-	data, err := readVerified(ctx, store, objstore.MaintenanceFlow, manifest.Pack, 0, manifest.Size, manifest.ConvertToReplaced().Checksum)
+	data, err := ReadVerifiedRange(ctx, store, objstore.MaintenanceFlow, manifest.Pack, 0, manifest.Size, manifest.ConvertToReplaced().Checksum)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,9 @@ import (
 
 // storedTenant is the value of a tenant's key.
 type storedTenant struct {
-	Limits tenant.Limits `json:"limits"`
-	Nonce  string        `json:"nonce,omitempty"`
+	Limits      tenant.Limits `json:"limits"`
+	Nonce       string        `json:"nonce,omitempty"`
+	IsSuspended bool          `json:"suspended,omitempty"`
 	// These tell a limit that was set from an equal one that follows the event rate.
 	HasExplicitBurst    bool `json:"explicit_burst,omitempty"`
 	HasExplicitByteRate bool `json:"explicit_byte_rate,omitempty"`
@@ -63,6 +64,7 @@ func (s storedTenant) toTenant(id string, createRevision, modRevision int64) ten
 		Incarnation:       cmp.Or(s.Incarnation, uint64(createRevision)),
 		Limits:            s.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
 		Nonce:             s.Nonce,
+		IsSuspended:       s.IsSuspended,
 		EarlierRetention:  s.EarlierRetention,
 		ReplacedRetention: s.ReplacedRetention,
 	}
@@ -145,7 +147,7 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
 	previous, err := decodeTenant(stored)
 	next := newStoredTenant(limits, previous.Nonce)
-	next.EarlierRetention, next.ReplacedRetention = previous.EarlierRetention, previous.ReplacedRetention
+	next.EarlierRetention, next.ReplacedRetention, next.IsSuspended = previous.EarlierRetention, previous.ReplacedRetention, previous.IsSuspended
 	if previous.Incarnation != uint64(stored.CreateRevision) {
 		next.Incarnation = previous.Incarnation
 	}

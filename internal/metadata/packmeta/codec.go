@@ -44,7 +44,7 @@ func EncodePack(pack *Pack) []byte {
 		b = binary.LittleEndian.AppendUint32(b, record.Checksum)
 		b = frame.AppendString(b, record.Reason)
 	}
-	return frame.AppendChecksum(appendSealing(b, pack))
+	return frame.AppendChecksum(appendTrailer(b, pack))
 }
 
 // appendSegment encodes s relative to the previous segment. Time differences may overflow; decoding reverses that.
@@ -99,7 +99,7 @@ func DecodePack(object string, value []byte) (*Pack, error) {
 		})
 	}
 	if d.HasMore() {
-		readSealing(d, pack)
+		readTrailer(d, pack)
 	}
 	err := d.Finish()
 	if err == nil {

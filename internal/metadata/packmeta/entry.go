@@ -8,7 +8,7 @@ type Entry struct {
 	// Revision is the revision of the transaction that first added the entry. Sealing and unsealing keep it.
 	Revision int64
 	// Removed holds the items that compaction, retention or tenant deletion has removed. The entry is deleted together
-	// with its last item that is live or soft-deleted.
+	// with its last item that is live or soft-deleted, or later if it [Entry.HasUncountedUsage].
 	Removed ItemSet
 	// SoftDeleted is the removed segments whose bytes are kept, so that compaction can restore them. It is nil if there is none.
 	SoftDeleted ItemSet
@@ -24,8 +24,16 @@ func NewEntry(pack *Pack, revision int64) Entry {
 	return Entry{Pack: pack, Revision: revision}
 }
 
-// LiveSegments iterates over the segments that have not been removed, with their item indexes.
+// IsEmpty reports whether no item is live or soft-deleted.
+func (e Entry) IsEmpty() bool {
+	return e.Removed.Count() == e.ItemCount() && e.SoftDeleted.Count() == 0
+}
+
+// LiveSegments iterates over the segments that hold events and have not been removed, with their item indexes.
 func (e Entry) LiveSegments(yield func(int, *Segment) bool) {
+	if e.Tier == TierUsage {
+		return
+	}
 	for index := range e.Segments {
 		if !e.Removed.Contains(index) && !yield(index, &e.Segments[index]) {
 			return

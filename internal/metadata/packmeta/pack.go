@@ -31,17 +31,19 @@ const (
 	TierFinal
 	// TierManifest holds no events, but the entries of final packs that were sealed: moved out of the metastore. See [Manifest].
 	TierManifest
+	// TierUsage holds no events, but the tenants' usage. See [Usage].
+	TierUsage
 )
 
 // TierCount is the number of tiers.
-const TierCount = 5
+const TierCount = 6
 
 // String returns the tier's name as used in metric labels.
 func (t Tier) String() string {
 	if t >= TierCount {
 		return fmt.Sprintf("tier(%d)", uint8(t))
 	}
-	return [TierCount]string{"writer", "minute", "hour", "final", "manifest"}[t]
+	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage"}[t]
 }
 
 // Pack describes one immutable object: a concatenation of segments and quarantined records.
@@ -61,6 +63,11 @@ type Pack struct {
 	OriginalRevision int64 `cbor:"-"`
 	// Manifest is set exactly if Tier is TierManifest.
 	Manifest *Manifest `cbor:"-"`
+	// IngestedBytes is parallel to Segments in a pack that stores events for the first time, from cluster version 3 on, and is otherwise
+	// nil. Only the sum over each stream has a meaning.
+	IngestedBytes []int64 `cbor:",omitempty"`
+	// Usage is set exactly if Tier is TierUsage.
+	Usage *Usage `cbor:"-"`
 }
 
 // Segment describes a byte range of a pack that is one complete Parquet file of one tenant and table.
@@ -156,7 +163,7 @@ func (p *Pack) Validate() error {
 			return fmt.Errorf("pack %s of %d bytes has the invalid quarantined record %d: %+v", p.Object, p.Size, index, record)
 		}
 	}
-	return p.validateSealing()
+	return cmp.Or(p.validateSealing(), p.validateUsage())
 }
 
 // NewObjectName returns a unique pack name that carries the uploader's lease. The random part comes first, which

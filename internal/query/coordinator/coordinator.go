@@ -24,6 +24,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/querycost"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -79,6 +80,7 @@ type Coordinator struct {
 	placements   placementCache
 	indexes      *indexsearch.Searcher
 	tails        sharedTails
+	costs        *querycost.Accumulator
 	metrics      *metrics
 }
 
@@ -96,6 +98,7 @@ func New(dependencies Dependencies) *Coordinator {
 		placements: newPlacementCache(),
 		indexes:    indexsearch.NewSearcher(dependencies.Worker.GetStore(), dependencies.Catalog.ReportLostIndex, dependencies.Metrics),
 		tails:      sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
+		costs:      querycost.NewAccumulator(),
 		metrics:    newMetrics(dependencies.Metrics),
 	}
 }
@@ -144,6 +147,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	if request.Query.DescribesColumns {
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
+	progress.setBilledTable(compiled)
 	var lostWorkers []string
 	for snapshotCount, slicedCount := 1, 0; ; {
 		run := execution{

@@ -36,10 +36,12 @@ type queryProgress struct {
 	// The totals include expectedFileCount and expectedRowCount, which belong to stages that have not started.
 	expectedFileCount, expectedRowCount int64
 	cpuTime                             time.Duration
-	waits                               [throttled + 1]waitClock
-	partial                             *queryclient.PartialResult
-	partialCount                        int
-	nextPartialAt                       time.Time
+	// billedTable is nil until the query is compiled.
+	billedTable   *string
+	waits         [throttled + 1]waitClock
+	partial       *queryclient.PartialResult
+	partialCount  int
+	nextPartialAt time.Time
 }
 
 // waitClock measures the time during which at least one goroutine waits.

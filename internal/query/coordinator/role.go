@@ -4,11 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/querycost"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
@@ -18,10 +20,12 @@ const (
 	drainTimeout = 3 * time.Second
 	// drainInterval is the time between checks for running queries, and lets callers see the stopping mark first.
 	drainInterval = 100 * time.Millisecond
+	// usageUpdateTimeout is how long a stopping node then waits for the controller to store the cost of its last queries.
+	usageUpdateTimeout = 2 * time.Second
 )
 
 // Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux. It keeps checkpoints until ctx ends.
-func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, getView func() *clusterview.View) {
+func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, getView func() *clusterview.View) *Coordinator {
 	c := New(Dependencies{
 		Name:            n.Name,
 		Worker:          w,
@@ -43,11 +47,13 @@ func Serve(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, g
 	})
 	c.servePeers(n)
 	queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
+	querycost.CollectProcedure.Handle(n.Mux, c.costs.CollectCosts)
+	return c
 }
 
 // Run is the query-worker role. It serves until ctx ends, and then lets running queries finish.
-func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, nodes metastore.NodeStore, views *metastore.Watcher) {
-	Serve(ctx, n, w, files, views.GetView)
+func Run(ctx context.Context, n *node.Node, w *worker.Worker, files *catalogclient.Client, nodes metastore.NodeStore, views *metastore.Watcher) {
+	c := Serve(ctx, n, w, files, views.GetView)
 	registration := nodes.Register(n)
 	defer registration.Close()
 	n.SetReadinessCheck(registration.CheckReady)
@@ -59,5 +65,12 @@ func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, nod
 	go func() { _ = registration.MarkStopping(drainCtx) }()
 	for isIdle := false; !isIdle && drainCtx.Err() == nil; isIdle = w.IsIdle() {
 		time.Sleep(drainInterval)
+	}
+	if c.costs.HasCosts() && views.GetView().ClusterVersion >= release.ClusterVersion3 {
+		updateCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), usageUpdateTimeout)
+		defer cancel()
+		if err := files.UpdateUsage(updateCtx); err != nil {
+			n.Logger.Warn("the cost of the last queries is not stored as usage", "error", err)
+		}
 	}
 }

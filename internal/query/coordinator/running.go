@@ -106,6 +106,7 @@ func (c *Coordinator) Query(parent context.Context, request *queryclient.Request
 		failure := apierror.From(err)
 		status.State, status.Error = api.QueryFailed, &api.ErrorDetail{Code: failure.Code, Message: failure.Message, Position: failure.Position}
 	}
+	c.recordCost(query, response, err)
 	if !request.IsTail {
 		c.history.add(&request.Tenant, &status)
 	}
