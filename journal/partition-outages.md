@@ -51,8 +51,8 @@ A tick first waited 3 s for the partition. With a window of 1 s, claims then too
 
 Skipping the partition as soon as it drained was wrong. A lookup matches an event without a time only by all of its fields, since a file does not say which field was its ID.
 So a timely retry with the same ID and another field changed was stored twice, for 16 of 24 tenants. Matching by the ID's value alone could drop an event that was sent without an ID field, which
-would be a loss. Claims therefore wait for the partition until a claims WAL is half full, as they do for deferred records. Past that, the duplicate remains possible, and the alternative is to refuse
-every tenant's requests. Marking such rows with their key in the files would remove it, and was not built.
+would be a loss. So for a while claims waited for the partition until a claims WAL was half full, and the duplicate remained possible past that. Rows now [show how their key was made](key-columns.md),
+and the partition is again skipped as soon as it drains.
 
 `TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry` has both parts. With the IDs of such requests left out, 5 of its 40 were stored twice.
 

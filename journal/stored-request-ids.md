@@ -80,7 +80,7 @@ Rows do not show everything that a key has. The first version matched more than 
 
 The same pair also met in the claims, if the payload returned within a window of the later event. A replay past the window therefore claims no keys of untimed events.
 
-So an untimed retry with a changed field is stored twice after a fault, as is a regrouped event whose time came from its neighbours.
+So an untimed retry with a changed field was stored twice after a fault, as was a regrouped event whose time came from its neighbours. [Key columns](key-columns.md) removed both cases.
 
 Ordinary old requests are not compared like this. A backfill in random order would scan all of its own earlier files in each cycle. So a regrouped retry is still recognized only within the window.
 

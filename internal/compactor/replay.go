@@ -65,12 +65,13 @@ func encodeRecords(payloads ...[]byte) (outputs []Output, first batch.Header, er
 		} else if header.Tenant != first.Tenant || header.Table != first.Table {
 			return nil, first, fmt.Errorf("record %d belongs to %s/%s: expected %s/%s", index, header.Tenant, header.Table, first.Tenant, first.Table)
 		}
-		requestIDs.AddRequest(&header)
 	}
 	var record batch.Record
 	data, infos, err := new(segment.Writer).AppendRequests(nil, len(payloads), func(index int) (*batch.Batch, int64, error) {
-		err := record.Decode(payloads[index])
-		return &record.Batch, record.ReceiptTime, err
+		if err := record.Decode(payloads[index]); err != nil {
+			return nil, 0, err
+		}
+		return requestIDs.AddRecord(&record), record.ReceiptTime, nil
 	}, &requestIDs)
 	if err == nil && len(infos) == 0 {
 		err = segment.ErrNoRows

@@ -16,11 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
-
-// halfFullClaimsFailpoint makes the controller act as if a claims WAL were half full.
-const halfFullClaimsFailpoint = "controller/claims-half-full"
 
 // readClaimOffsets returns the trim offset and the end offset of each claims partition.
 func (h *harness) readClaimOffsets(ctx context.Context) (trimmed, ends map[uint32]uint64, err error) {
@@ -34,6 +30,21 @@ func (h *harness) readClaimOffsets(ctx context.Context) (trimmed, ends map[uint3
 		}
 	}
 	return trimmed, ends, err
+}
+
+// waitUntilClaimsAreTrimmed waits until the claims that exist now are trimmed.
+func (h *harness) waitUntilClaimsAreTrimmed() {
+	_, claimEnds, err := h.readClaimOffsets(h.t.Context())
+	require.NoError(h.t, err)
+	h.waitUntil("the claims have expired", func(ctx context.Context) error {
+		trimmed, _, err := h.readClaimOffsets(ctx)
+		for id, end := range claimEnds {
+			if trimmed[id] < end {
+				err = fmt.Errorf("partition %d is trimmed to %d: expected %d", id, trimmed[id], end)
+			}
+		}
+		return err
+	})
 }
 
 // countDelayedTenants counts the clients whose query with wait_for_ingest gets 503. Each other must see expectedCount events of round 1.
@@ -60,7 +71,6 @@ func (h *harness) countDelayedTenants(clients []*client.Client, expectedCount in
 // Partitions lose their quorum with uncommitted requests that have no key and no time. Some have hedges in other partitions, whose claims expire.
 func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) {
 	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}, queryTimeout: "5s"})
-	h.setFailpoint(halfFullClaimsFailpoint, "error", h.listNames("catalog")...)
 	added := h.addDataQueueNodes()
 	owners, err := h.driver.CreateTenants(t.Context(), "keyless", 24, map[string]any{"query_timeout": "5s"})
 	require.NoError(t, err)
@@ -96,17 +106,7 @@ func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) 
 	require.Zero(t, h.countDelayedTenants(quiet, 0))
 	require.Positive(t, h.countDelayedTenants(active, 2))
 
-	_, claimEnds, err := h.readClaimOffsets(t.Context())
-	require.NoError(t, err)
-	h.waitUntil("the claims of the hedges have expired", func(ctx context.Context) error {
-		trimmed, _, err := h.readClaimOffsets(ctx)
-		for id, end := range claimEnds {
-			if trimmed[id] < end {
-				err = fmt.Errorf("partition %d is trimmed to %d: expected %d", id, trimmed[id], end)
-			}
-		}
-		return err
-	})
+	h.waitUntilClaimsAreTrimmed()
 	t.Logf("the claims had expired after %v", time.Since(start))
 	restarted := slices.Concat(h.listNames("gateway"), h.listNames("catalog"), h.listNames("deduplicator"))
 	h.killNodes(restarted...)()
@@ -119,13 +119,9 @@ func TestPartitionWithoutQuorumDelaysNeitherOtherTenantsNorExpiry(t *testing.T) 
 	require.Zero(t, h.countDelayedTenants(active, 2))
 }
 
-// countRepeatedEventIDs leaves events that have an ID and no time in partitions without a quorum for longer than the window. Each
-// is sent again with another field changed. It returns the number of tenants that then have the event twice.
-func countRepeatedEventIDs(t *testing.T, areClaimsHalfFull bool) (repeatedCount int) {
+// Events that have an ID and no time stay in partitions without a quorum until their claims have expired. Each is sent again with another field changed.
+func TestEventIDOutlastsAPartitionWithoutQuorum(t *testing.T) {
 	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}})
-	if areClaimsHalfFull {
-		h.setFailpoint(halfFullClaimsFailpoint, "error", h.listNames("catalog")...)
-	}
 	added := h.addDataQueueNodes()
 	owners, err := h.driver.CreateTenants(t.Context(), "identified", 24, map[string]any{"event_id_field": "id"})
 	require.NoError(t, err)
@@ -157,22 +153,12 @@ func countRepeatedEventIDs(t *testing.T, areClaimsHalfFull bool) (repeatedCount 
 		}
 		return err
 	})
-	time.Sleep(12 * time.Second) // Claims that do not wait for those partitions expire meanwhile.
+	time.Sleep(12 * time.Second) // The retries are committed, and many windows pass.
+	h.waitUntilClaimsAreTrimmed()
 	restartQueues()
 	for _, c := range clients {
 		response, err := c.Query(t.Context(), api.QueryRequest{SQL: "SELECT 1 FROM logs", ReadOptions: api.ReadOptions{WaitForIngest: true}})
 		require.NoError(t, err)
-		require.NotEmpty(t, response.Rows)
-		repeatedCount += len(response.Rows) - 1
+		require.Len(t, response.Rows, 1)
 	}
-	return repeatedCount
-}
-
-func TestEventIDOutlastsAPartitionWithoutQuorum(t *testing.T) {
-	require.Zero(t, countRepeatedEventIDs(t, false))
-}
-
-func TestKnownBugEventIDIsRepeatedAfterHalfFullClaimsExpire(t *testing.T) {
-	count := countRepeatedEventIDs(t, !knownbugs.IsControl())
-	knownbugs.ReportResult(t, count > 0, "%d tenants have the event twice", count)
 }

@@ -192,9 +192,6 @@ func (c *controller) expireClaims(ctx context.Context) error {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
-	if failpoint.Hit("controller/claims-half-full") != nil {
-		claimsPercent = maxRetainedClaimsPercent
-	}
 	for _, id := range state.Unavailable {
 		dataEnds[id] = unknownEnd
 	}
@@ -234,7 +231,7 @@ func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
-			if state.Ends[partition.ID] = previousEnds[partition.ID]; hasDiverged || !state.canSkip(partition, err, c.claimsPercent) {
+			if state.Ends[partition.ID] = previousEnds[partition.ID]; hasDiverged || !state.canSkip(partition, err) {
 				return err
 			}
 			state.Unavailable = append(state.Unavailable, partition.ID)
@@ -262,9 +259,11 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *clusterview.Vi
 	}
 	// A record with a deferred claim is committed, but would be stored twice without the claim of its winner.
 	if c.claimsPercent < maxRetainedClaimsPercent {
-		if deferred, err := c.ListDeferredClaims(ctx); err != nil || slices.ContainsFunc(deferred, state.Pending.coversRecord) {
+		deferred, err := c.ListDeferredClaims(ctx)
+		if err != nil || slices.ContainsFunc(deferred, state.Pending.coversRecord) {
 			return err
 		}
+		state.forgetDrainedPartitions(view, deferred)
 		dropContext, cancel := context.WithTimeout(ctx, dropPointersTimeout)
 		defer cancel()
 		if err := c.DropDuplicatePointers(dropContext); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -21,9 +22,8 @@ var unknownEnd = queue.Position{Offset: math.MaxUint64}
 
 // canSkip reports whether claims may expire although a flush of partition has failed with err. Its uncommitted records can be copies of
 // stored requests, so writers must then look each of them up by its ID. A partition drains about 25 s after the loss of its members.
-// A lookup finds an event without a time only by all of its fields, so claims wait for the partition until they need the space.
-func (s *expiryState) canSkip(partition clusterview.Partition, err error, claimsPercent int64) bool {
-	return claimsPercent >= maxRetainedClaimsPercent && s.StoresAllIDs && partition.Kind != clusterview.PartitionClaims && partition.State == clusterview.PartitionDraining &&
+func (s *expiryState) canSkip(partition clusterview.Partition, err error) bool {
+	return s.StoresAllIDs && partition.Kind != clusterview.PartitionClaims && partition.State == clusterview.PartitionDraining &&
 		(errors.Is(err, queue.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded))
 }
 
@@ -31,7 +31,6 @@ func (s *expiryState) canSkip(partition clusterview.Partition, err error, claims
 //
 // Invariant: no claim that expires names an uncommitted record of a skipped partition. Without it, a retry could win and find no stored copy.
 func (c *controller) skipUnavailablePartitions(ctx context.Context, s *expiryState, committed map[uint32]clusterview.Position) error {
-	s.Skipped = slices.DeleteFunc(s.Skipped, func(id uint32) bool { _, exists := committed[id]; return !exists })
 	ranges, err := c.Partitions.ListClaimedRanges(ctx, s.Unavailable...)
 	maps.DeleteFunc(committed, func(id uint32, _ clusterview.Position) bool {
 		isSkipped := slices.ContainsFunc(ranges, func(r metastore.ClaimedRange) bool {
@@ -43,4 +42,12 @@ func (c *controller) skipUnavailablePartitions(ctx context.Context, s *expirySta
 		return isSkipped
 	})
 	return err
+}
+
+// forgetDrainedPartitions removes from s.Skipped the partitions whose records need no more lookups. deferred was listed after view was read.
+func (s *expiryState) forgetDrainedPartitions(view *clusterview.View, deferred []packmeta.QuarantinedRecord) {
+	s.Skipped = slices.DeleteFunc(s.Skipped, func(id uint32) bool {
+		_, exists := view.GetPartition(id)
+		return !exists && !slices.ContainsFunc(deferred, func(record packmeta.QuarantinedRecord) bool { return record.Partition == id })
+	})
 }

@@ -21,20 +21,20 @@ func startUnavailablePartition(t *testing.T) (*expiryFixture, clusterview.Partit
 	return f, partition
 }
 
-func TestClaimsExpireBesideAPartitionWithoutQuorumOnceTheyNeedSpace(t *testing.T) {
+func TestClaimsExpireBesideAPartitionWithoutQuorum(t *testing.T) {
 	f, _ := startUnavailablePartition(t)
-	f.runTicks(2 * lifetimeTickCount)
-	require.Len(t, f.records.ListRecords(f.claimsID), 1, "the claims WAL has space")
-
-	f.records.usedPercents[f.claimsID] = maxRetainedClaimsPercent
 	f.runTicks(4)
 	require.Empty(t, f.records.ListRecords(f.claimsID))
+	first, err := f.Partitions.ReadClaimHorizon(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, first.SkippedPartitions, f.dataID)
 	f.appendRecord(f.claimsID, []byte("later claim"))
 	f.runTicks(lifetimeTickCount + 1)
 	require.Empty(t, f.records.ListRecords(f.claimsID))
 	horizon, err := f.Partitions.ReadClaimHorizon(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []uint32{f.dataID}, horizon.SkippedPartitions)
+	require.Equal(t, first.SkippedPartitions, horizon.SkippedPartitions)
+	require.True(t, horizon.ExpiredUntil.After(horizon.SkippedPartitions[f.dataID]))
 
 	f.appendRecord(f.claimsID, []byte("last claim"))
 	f.records.stalledID = 0
@@ -46,7 +46,6 @@ func TestClaimOfAnUncommittedRecordOutlivesTheLossOfItsQuorum(t *testing.T) {
 	f, partition := startUnavailablePartition(t)
 	advance := metastore.Advance{Partition: f.dataID, OwnerEpoch: partition.OwnerEpoch, Next: clusterview.Position{Offset: 1}}
 	require.NoError(t, f.Partitions.RaiseClaimedPositions(t.Context(), []metastore.Advance{advance}))
-	f.records.usedPercents[f.claimsID] = maxRetainedClaimsPercent
 	f.runTicks(2 * lifetimeTickCount)
 	require.Len(t, f.records.ListRecords(f.claimsID), 1)
 }

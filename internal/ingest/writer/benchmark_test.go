@@ -36,15 +36,51 @@ func BenchmarkEncodePack(b *testing.B) {
 					records[index].Header, err = batch.DecodeHeader(records[index].payload)
 					require.NoError(b, err)
 				}
-				encoder, size := newPackEncoder(false), 0
-				for b.Loop() {
-					_, data := encoder.encodePack(records)
-					size = len(data)
-					encoder.releaseBuffer(data)
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*eventCount), "ns/event")
-				b.ReportMetric(float64(size)/eventCount, "B/event")
+				measureEncoding(b, records, eventCount)
 			})
 		}
 	}
+}
+
+// BenchmarkKeyColumns measures what the key columns add to a writer's time and bytes. A record without members gets none.
+func BenchmarkKeyColumns(b *testing.B) {
+	const eventCount, requestSize = 50_000, 250
+	for _, keyedPercent := range []int{100, 50} {
+		for _, hasKeyColumns := range []bool{false, true} {
+			b.Run(fmt.Sprintf("keyed=%d%%/columns=%t", keyedPercent, hasKeyColumns), func(b *testing.B) {
+				generator := workload.NewGenerator(workload.Config{Seed: 1, Start: time.Unix(1.8e9, 0), EventsPerSecond: 1000})
+				random, records := rand.New(rand.NewPCG(1, 1)), make([]record, eventCount/requestSize)
+				for index := range records {
+					result, err := json.Decode(generator.AppendEvents(nil, tenant.Logs, requestSize), protocol.Options{})
+					require.NoError(b, err)
+					events := result.Batch.Events()
+					result.Release()
+					for _, event := range events {
+						if random.IntN(100) < keyedPercent {
+							event.Fields["id"] = fmt.Sprintf("%016x", random.Uint64())
+						}
+					}
+					header := batch.Header{EventIDField: "id"}
+					if hasKeyColumns {
+						header.SetRequestTimes(batch.RequestTimes{SentTime: events[0].Time, AnchorTime: events[0].Time, IsTimed: true})
+					}
+					records[index].payload = batch.AppendRecord(nil, header, batch.FromEvents(events))
+					records[index].Header, err = batch.DecodeHeader(records[index].payload)
+					require.NoError(b, err)
+				}
+				measureEncoding(b, records, eventCount)
+			})
+		}
+	}
+}
+
+func measureEncoding(b *testing.B, records []record, eventCount int) {
+	encoder, size := newPackEncoder(false), 0
+	for b.Loop() {
+		_, data := encoder.encodePack(records)
+		size = len(data)
+		encoder.releaseBuffer(data)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*eventCount), "ns/event")
+	b.ReportMetric(float64(size)/float64(eventCount), "B/event")
 }

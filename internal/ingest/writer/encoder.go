@@ -215,14 +215,14 @@ func (e *segmentEncoder) encodeSegments(records []record) (entries []packmeta.Se
 		return nil, err
 	}
 	var requestIDs segment.RequestIDSet
-	for index := range records {
-		requestIDs.AddRequest(&records[index].Header)
-	}
 	output, infos, err := e.writer.AppendRequests(e.output, len(records), func(index int) (*batch.Batch, int64, error) {
 		if err := records[index].err; err != nil {
 			return nil, 0, err // Its request is not claimed, so it must not be encoded.
 		}
-		return &e.decoded.Batch, records[index].ReceiptTime, e.decoded.Decode(records[index].payload)
+		if err := e.decoded.Decode(records[index].payload); err != nil {
+			return nil, 0, err
+		}
+		return requestIDs.AddRecord(&e.decoded), records[index].ReceiptTime, nil
 	}, &requestIDs)
 	offset := int64(len(e.output))
 	for _, info := range infos {

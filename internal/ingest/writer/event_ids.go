@@ -102,7 +102,8 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 	return identified, claims
 }
 
-// removeLostRows replaces the payload and the header, unless it fails. decoded is scratch space.
+// removeLostRows replaces the payload and the header, unless it fails. The key columns take the place of the header's EventIDField.
+// decoded is scratch space.
 func (r *identifiedRecord) removeLostRows(decoded *batch.Record) (err error) {
 	defer recoverAsError(&err)
 	if err := decoded.Decode(r.payload); err != nil {
@@ -110,7 +111,7 @@ func (r *identifiedRecord) removeLostRows(decoded *batch.Record) (err error) {
 	}
 	header := r.Header
 	header.EventIDField = ""
-	payload := slices.Clone(batch.AppendRecord(nil, header, decoded.Batch.CopyWithoutRows(r.lostRows))) // The original has the capacity of the uncompressed batch.
+	payload := slices.Clone(batch.AppendRecord(nil, header, decoded.AddKeyColumns().CopyWithoutRows(r.lostRows))) // The original has the capacity of the uncompressed batch.
 	if header, err = batch.DecodeHeader(payload); err == nil {
 		r.Header, r.payload = header, payload
 	}

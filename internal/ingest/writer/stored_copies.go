@@ -85,7 +85,7 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 		r := &records[index]
 		times, isIDStored := r.GetRequestTimes()
 		maxRevision := commonRevision
-		isSkipped := slices.Contains(horizon.SkippedPartitions, r.location.Partition)
+		_, isSkipped := horizon.SkippedPartitions[r.location.Partition]
 		if isIDStored && (isSkipped || horizon.MayHaveExpired(times.SentTime)) {
 			maxRevision = max(maxRevision, horizon.ExpiryRevision)
 		}
@@ -102,35 +102,36 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 			lookups[r.getStream()] = l
 		}
 		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision)
-		l.addRecord(r, comparesEvents, horizon.GetEarliestReceipt(times.SentTime))
+		bounds := batch.ReceiptBounds{MinTime: horizon.GetEarliestReceipt(r.location.Partition, times.SentTime)}
+		bounds.MinIDTime, bounds.MaxIDTime = horizon.GetSharedWindow(r.location.Partition, r.ReceiptTime)
+		l.addRecord(r, comparesEvents, bounds)
 	}
 	return lookups
 }
 
-// addRecord takes the earliest time that an untimed event of another copy can have.
-func (l *streamLookup) addRecord(r *record, comparesEvents bool, minReceiptTime int64) {
+func (l *streamLookup) addRecord(r *record, comparesEvents bool, bounds batch.ReceiptBounds) {
 	requestIndex := -1
 	if times, isIDStored := r.GetRequestTimes(); isIDStored {
 		query := segment.RequestQuery{ID: r.RequestID, MinAnchorTime: times.AnchorTime, MaxAnchorTime: times.AnchorTime}
 		if !times.IsTimed {
-			query.MinAnchorTime, query.MaxAnchorTime = minReceiptTime, math.MaxInt64
+			query.MinAnchorTime, query.MaxAnchorTime = bounds.MinTime, math.MaxInt64
 		}
 		requestIndex, l.query.Requests = len(l.query.Requests), append(l.query.Requests, query)
 	}
 	var events batch.MatchedEvents
 	if comparesEvents {
-		events, r.err = addEvents(&l.query.Events, r.payload, minReceiptTime)
+		events, r.err = addEvents(&l.query.Events, r.payload, bounds)
 	}
 	l.records, l.requestIndexes, l.events = append(l.records, r), append(l.requestIndexes, requestIndex), append(l.events, events)
 }
 
-func addEvents(matcher *batch.EventMatcher, payload []byte, minReceiptTime int64) (_ batch.MatchedEvents, err error) {
+func addEvents(matcher *batch.EventMatcher, payload []byte, bounds batch.ReceiptBounds) (_ batch.MatchedEvents, err error) {
 	defer recoverAsError(&err)
 	var decoded batch.Record
 	if err := decoded.Decode(payload); err != nil {
 		return nil, err
 	}
-	return matcher.AddRecord(&decoded, minReceiptTime), nil
+	return matcher.AddRecord(&decoded, bounds), nil
 }
 
 // startLookup runs l until waitContext ends. For the shared partitions it then goes on, to fill the cache, and their later cycles do not

@@ -215,3 +215,32 @@ func TestDeferredRecordIsReplayedWhileTheReplayOfAnotherTenantHangs(t *testing.T
 	resumeFirst()
 	c.WaitUntil("the first tenant's events are visible", func() bool { return len(c.ReadIDs(c.stream)) == 101 })
 }
+
+func TestUntimedEventInASkippedPartitionIsMatchedByItsIDAfterCompaction(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Add(-20*testWindow)
+	newRequest := func(message string, windowCount time.Duration, ids ...int64) request {
+		return request{ids: ids, eventIDField: "id", message: message, receiptTime: then.Add(windowCount * testWindow)}
+	}
+	c.commitRequests(sharedPartition, newRequest("an earlier use of the ID", -1, 1))
+	c.expireClaims(then)
+	// An outage does not use up the window, so copies that are 5 windows apart on the wall clock share it. The second request loses a row.
+	withoutIDField := request{ids: []int64{5}, receiptTime: then.Add(6 * testWindow)}
+	c.commitRequests(sharedPartition, newRequest("first attempt", 1, 2), newRequest("retry", 11, 2, 3), withoutIDField)
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	c.expireClaims(then.Add(time.Minute), c.partitions[overflowPartition].ID)
+	c.expireClaims(time.Now().Add(-testWindow), c.partitions[overflowPartition].ID)
+	c.commitRequests(overflowPartition, newRequest("held", 6, 1, 2, 3, 4, 5))
+	c.requireIDs(0, 1, 1, 2, 3, 4, 5, 5)
+}
+
+func TestUntimedRetryWithAChangedFieldIsStoredOnceAfterALossOfClaims(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.commitRequests(sharedPartition, request{ids: []int64{1}, eventIDField: "id", message: "an earlier use of the ID", receiptTime: time.Now().Add(-3 * testWindow / 2)})
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(sharedPartition, request{ids: []int64{2}, eventIDField: "id", message: "first attempt"})
+	c.loseClaims()
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2}, eventIDField: "id", message: "retry"})
+	c.requireIDs(0, 1, 1, 2)
+}

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -28,8 +29,9 @@ type ClaimHorizon struct {
 	Window time.Duration `json:"window"`
 	// IsInitial means that no claim of a stored request ID has expired yet. ExpiredUntil then only excludes old losses.
 	IsInitial bool `json:"initial,omitempty"`
-	// SkippedPartitions had no quorum while claims expired, so any of their records can be a copy of a request without a claim.
-	SkippedPartitions []uint32 `json:"skipped_partitions,omitempty"`
+	// SkippedPartitions had no quorum while claims expired, so any of their records can be a copy of a request without a claim. Each has the
+	// ExpiredUntil of the last expiry that waited for it.
+	SkippedPartitions map[uint32]time.Time `json:"skipped_partitions,omitempty"`
 	// ExpiryRevision follows the commits of all records whose claims have expired.
 	ExpiryRevision int64 `json:"-"`
 	// LossRevision follows the commits of all records whose claims are lost or ambiguous. It is 0 once those claims would have expired.
@@ -42,22 +44,50 @@ func (h ClaimHorizon) MayHaveExpired(sentTime int64) bool {
 	return h.ExpiryRevision > 0 && time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window/2))
 }
 
-// GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request with
-// sentTime repeats. The margin of a window covers the sender's clock, and an earlier attempt that sentTime does not show.
-func (h ClaimHorizon) GetEarliestReceipt(sentTime int64) int64 {
+// GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request in
+// partition with sentTime repeats. The margin of a window covers the sender's clock, and an earlier attempt that sentTime does not show.
+func (h ClaimHorizon) GetEarliestReceipt(partition uint32, sentTime int64) int64 {
 	if h.ExpiredUntil.IsZero() {
 		return math.MinInt64
 	}
 	if h.LossRevision > 0 { // An outage does not use up the window, so the lost claims can be older than one.
 		sentTime = min(sentTime, h.ExpiredUntil.UnixNano())
 	}
+	if waitedUntil, isSkipped := h.SkippedPartitions[partition]; isSkipped {
+		sentTime = min(sentTime, waitedUntil.UnixNano())
+	}
 	return max(sentTime, math.MinInt64+int64(h.Window)) - int64(h.Window)
+}
+
+// GetSharedWindow returns the inclusive receipt times, in Unix nanoseconds, of the copies whose claims a record in partition with receiptTime
+// would have met if none were lost or had expired without it. An event ID that recurs outside of them belongs to another event.
+func (h ClaimHorizon) GetSharedWindow(partition uint32, receiptTime int64) (minTime, maxTime int64) {
+	if h.ExpiredUntil.IsZero() {
+		return math.MinInt64, math.MaxInt64
+	}
+	waitedUntil, isSkipped := h.SkippedPartitions[partition]
+	if !isSkipped {
+		waitedUntil = h.ExpiredUntil
+	}
+	if receiptTime < waitedUntil.UnixNano() { // No expiry has waited for it: it was in quarantine, or in a suspended gateway.
+		return receiptTime - int64(h.Window), receiptTime + int64(h.Window)
+	}
+	return min(receiptTime-int64(h.Window), waitedUntil.UnixNano()), math.MaxInt64
 }
 
 // PutClaimHorizon stores the horizon of claims that are about to be trimmed.
 func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration, skippedPartitions ...uint32) error {
-	_, err := l.updateKeys(ctx, nil, func(etcdclient.ReadSet) ([]clientv3.Op, error) {
-		horizon := ClaimHorizon{ExpiredUntil: expiredUntil, Window: window, SkippedPartitions: skippedPartitions}
+	_, err := l.updateKeys(ctx, []string{claimHorizonKey}, func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
+		previous := ClaimHorizon{ExpiredUntil: expiredUntil.Add(-window)}
+		if stored := current[claimHorizonKey]; stored != nil {
+			if previous, err = schema.DecodeValue[ClaimHorizon](stored); err != nil {
+				return nil, err
+			}
+		}
+		horizon := ClaimHorizon{ExpiredUntil: expiredUntil, Window: window, SkippedPartitions: map[uint32]time.Time{}}
+		for _, partition := range skippedPartitions {
+			horizon.SkippedPartitions[partition] = cmp.Or(previous.SkippedPartitions[partition], previous.ExpiredUntil)
+		}
 		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, schema.EncodeValue(horizon))}, nil
 	})
 	return err

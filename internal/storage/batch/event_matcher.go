@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -8,36 +9,21 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// keyScheme selects the fields that identify an event: an event ID field, or [ContentKeyField] with an Identity.
-type keyScheme struct {
-	field    string
-	identity Identity
-}
-
-var wholeEventScheme = keyScheme{ContentKeyField, IdentityContent}
-
-func (s keyScheme) hashRows(rows *Batch) []xxh3.Uint128 {
-	return rows.hashRows(func(name string) bool {
-		return s == wholeEventScheme || slices.Contains(identityFields[s.identity], name) ||
-			name == s.field || s.field == elasticsearchIDField && name == elasticsearchIndexField
-	})
-}
-
-// eventIdentity is the part of an event's key that its stored row still shows.
-type eventIdentity struct {
-	scheme keyScheme
-	hash   xxh3.Uint128
-	// unixNanos is 0 for an event without a time of its own, which matches a row at any time.
-	unixNanos int64
-	isTimed   bool
+// ReceiptBounds says which rows can be a copy of an event without a time of its own. All are inclusive receipt times in Unix nanoseconds.
+type ReceiptBounds struct {
+	// MinIDTime and MaxIDTime bound the rows that match by the ID alone. Outside of them, another event may have reused that ID.
+	MinIDTime, MaxIDTime int64
+	// MinTime is the earliest row that matches by all of its fields. It is at most MinIDTime.
+	MinTime int64
 }
 
 // EventMatcher finds the events with keys that are among stored rows. It stands in for claims that have expired or are lost: files
 // do not hold event keys. The zero value has no events. After the last AddRecord, it is safe for concurrent use.
 type EventMatcher struct {
-	// indexes numbers the identities of the events.
-	indexes map[eventIdentity]int
-	schemes []keyScheme
+	// indexes maps an identity to its index in patterns.
+	indexes  map[eventIdentity]int
+	patterns []rowPattern
+	schemes  []keyScheme
 	// times has those of the timed events. The first MayMatch sorts it.
 	times     []int64
 	sortTimes sync.Once
@@ -46,73 +32,93 @@ type EventMatcher struct {
 	hasUntimed     bool
 }
 
+// rowPattern matches the rows with an identity whose times are in an inclusive range.
+type rowPattern struct {
+	identity         eventIdentity
+	minTime, maxTime int64
+}
+
+// untimedContentCode is that of the pattern that matches an untimed event by all fields. No row has it, since a content key needs a time.
+var untimedContentCode = wholeEventScheme.computeCode() | untimedFlag
+
 // MatchedEvents has the events of one record in an [EventMatcher].
 type MatchedEvents []matchedEvent
 
 type matchedEvent struct {
-	row, identityIndex int
+	row int
+	// patternIndexes are alternatives, and may be equal.
+	patternIndexes [2]int
 	// occurrence is the number of earlier equal events in the record that count as different ones.
 	occurrence int
 	// needsAnchor is set if the event's key includes the record's anchor, which consists of the events with isInAnchor.
 	needsAnchor, isInAnchor bool
 }
 
-// AddRecord adds the events of r that have keys. One without a time of its own matches only rows from minUntimedTime on, and only
-// those whose fields are all equal: a row does not show whether its ID was reused after the window, or whether it had a time.
-func (m *EventMatcher) AddRecord(r *Record, minUntimedTime int64) (events MatchedEvents) {
+// AddRecord adds the events of r that have keys. bounds applies to those without a time of their own.
+func (m *EventMatcher) AddRecord(r *Record, bounds ReceiptBounds) (events MatchedEvents) {
 	if m.indexes == nil {
 		m.indexes, m.minUntimedTime = map[eventIdentity]int{}, math.MaxInt64
 	}
-	idRows, hashesByScheme, occurrenceCounts := r.Batch.findEventIDRows(r.EventIDField), map[keyScheme][]xxh3.Uint128{}, map[int]int{}
-	excludedRows := r.UntimedRows
-	if r.HasContentKeys {
-		excludedRows = r.ContentKeyExcludedRows
-	}
-	uidRows, anchorRow := r.Batch.FindRecordUIDRows(), r.Batch.findAnchorRow(excludedRows)
-	for _, key := range r.AppendEventKeys(nil) {
-		row, scheme := int(key.Row), keyScheme{ContentKeyField, r.GetIdentity()}
-		if idRows.Contains(row) {
-			scheme = keyScheme{field: r.EventIDField}
-		}
-		event := matchedEvent{
-			row: row, needsAnchor: scheme == wholeEventScheme && !uidRows.Contains(row), isInAnchor: anchorRow >= 0 && r.Batch.isInAnchor(row, anchorRow, excludedRows),
-		}
-		isTimed := r.Batch.Times[row] != r.ReceiptTime
-		if !isTimed {
-			scheme = wholeEventScheme
-		}
+	hashesByScheme, occurrenceCounts := map[keyScheme][]xxh3.Uint128{}, map[int]int{}
+	hashRow := func(scheme keyScheme, row int) xxh3.Uint128 {
 		if hashesByScheme[scheme] == nil {
 			if hashesByScheme[scheme] = scheme.hashRows(&r.Batch); !slices.Contains(m.schemes, scheme) {
 				m.schemes = append(m.schemes, scheme)
 			}
 		}
-		identity := eventIdentity{scheme: scheme, hash: hashesByScheme[scheme][row], isTimed: isTimed}
-		if isTimed {
-			identity.unixNanos, m.times = r.Batch.Times[row], append(m.times, r.Batch.Times[row])
+		return hashesByScheme[scheme][row]
+	}
+	keyed, excludedRows := r.findKeyedRows(), r.getContentKeyExcludedRows()
+	uidRows, anchorRow := r.Batch.FindRecordUIDRows(), r.Batch.findAnchorRow(excludedRows)
+	for row, unixNanos := range r.Batch.Times {
+		scheme, hasKey := keyed.getScheme(row)
+		if !hasKey {
+			continue
+		}
+		event := matchedEvent{
+			row: row, needsAnchor: scheme == wholeEventScheme && !uidRows.Contains(row), isInAnchor: anchorRow >= 0 && r.Batch.isInAnchor(row, anchorRow, excludedRows),
+		}
+		code, hash := scheme.computeCode(), hashRow(scheme, row)
+		if unixNanos == r.ReceiptTime {
+			m.hasUntimed, m.minUntimedTime = true, min(m.minUntimedTime, bounds.MinTime)
+			event.patternIndexes = [2]int{
+				m.addPattern(eventIdentity{code: untimedContentCode, hash: hashRow(wholeEventScheme, row)}, bounds.MinTime, math.MaxInt64),
+				m.addPattern(eventIdentity{code: code | untimedFlag, hash: hash}, bounds.MinIDTime, bounds.MaxIDTime),
+			}
 		} else {
-			m.hasUntimed, m.minUntimedTime = true, min(m.minUntimedTime, minUntimedTime)
+			keyTime, _ := r.getKeyTime(row)
+			for index, rowTime := range [2]int64{unixNanos, keyTime} {
+				event.patternIndexes[index] = m.addPattern(eventIdentity{code, hash, rowTime}, rowTime, rowTime)
+			}
 		}
-		index, exists := m.indexes[identity]
-		if !exists {
-			index = len(m.indexes)
-			m.indexes[identity] = index
+		if scheme == wholeEventScheme {
+			event.occurrence = occurrenceCounts[event.patternIndexes[0]]
+			occurrenceCounts[event.patternIndexes[0]]++
 		}
-		event.identityIndex, event.occurrence = index, occurrenceCounts[index]
-		if events = append(events, event); scheme == wholeEventScheme {
-			occurrenceCounts[index]++
-		}
+		events = append(events, event)
 	}
 	return events
+}
+
+// addPattern returns the index of the pattern of identity, whose range it extends to minTime and maxTime.
+func (m *EventMatcher) addPattern(identity eventIdentity, minTime, maxTime int64) int {
+	index, exists := m.indexes[identity]
+	if !exists {
+		index, m.patterns = len(m.patterns), append(m.patterns, rowPattern{identity, minTime, maxTime})
+		if m.indexes[identity] = index; identity.code&untimedFlag == 0 {
+			m.times = append(m.times, identity.unixNanos)
+		}
+	}
+	pattern := &m.patterns[index]
+	pattern.minTime, pattern.maxTime = min(pattern.minTime, minTime), max(pattern.maxTime, maxTime)
+	return index
 }
 
 // GetTimeRange returns the inclusive bounds of the rows that can match. If m has no events, minTime is above maxTime.
 func (m *EventMatcher) GetTimeRange() (minTime, maxTime int64) {
 	minTime, maxTime = math.MaxInt64, math.MinInt64
-	if len(m.times) > 0 {
-		minTime, maxTime = slices.Min(m.times), slices.Max(m.times)
-	}
-	if m.hasUntimed {
-		return min(minTime, m.minUntimedTime), math.MaxInt64
+	for index := range m.patterns {
+		minTime, maxTime = min(minTime, m.patterns[index].minTime), max(maxTime, m.patterns[index].maxTime)
 	}
 	return minTime, maxTime
 }
@@ -124,19 +130,48 @@ func (m *EventMatcher) MayMatch(minTime, maxTime int64) bool {
 	return index < len(m.times) && m.times[index] <= maxTime || m.hasUntimed && maxTime >= m.minUntimedTime
 }
 
-// MatchCounts has the number of matching rows for each event of an [EventMatcher]. The zero value has no match.
+// FingerprintQuery asks for a [Fingerprint] with ID and an anchor time in an inclusive range.
+type FingerprintQuery struct {
+	ID                           RequestID
+	MinAnchorTime, MaxAnchorTime int64
+}
+
+// IterateFingerprints yields the fingerprints that can stand in for matching rows, each with the argument for [MatchCounts.AddFingerprint].
+func (m *EventMatcher) IterateFingerprints() iter.Seq2[int, FingerprintQuery] {
+	return func(yield func(int, FingerprintQuery) bool) {
+		for index, pattern := range m.patterns {
+			if pattern.identity.code != untimedContentCode && !yield(index, FingerprintQuery{pattern.identity.computeFingerprintID(), pattern.minTime, pattern.maxTime}) {
+				return
+			}
+		}
+	}
+}
+
+// MatchCounts has the number of matching rows for each pattern of an [EventMatcher]. The zero value has no match.
 type MatchCounts map[int]int
 
-// CountMatches returns the matches among rows. Those of several batches add up.
+// AddFingerprint records a stored fingerprint. It stands for any number of equal rows, since an erasure removes all of them.
+func (c MatchCounts) AddFingerprint(patternIndex int) { c[patternIndex] = math.MaxInt32 }
+
+// CountMatches returns the matches among rows, which have their key columns. Those of several batches add up.
 func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
-	counts := MatchCounts{}
+	counts, codes := MatchCounts{}, rows.findHiddenColumn(KeySchemeName)
+	countRow := func(row int, identity eventIdentity) {
+		if index, exists := m.indexes[identity]; exists && m.patterns[index].minTime <= rows.Times[row] && rows.Times[row] <= m.patterns[index].maxTime {
+			counts[index]++
+		}
+	}
 	for _, scheme := range m.schemes {
-		for row, hash := range scheme.hashRows(rows) {
-			if index, exists := m.indexes[eventIdentity{scheme, hash, rows.Times[row], true}]; exists {
-				counts[index]++
+		code, hashes := scheme.computeCode(), scheme.hashRows(rows)
+		for row, hash := range hashes {
+			if countRow(row, eventIdentity{code, hash, rows.Times[row]}); scheme == wholeEventScheme && m.hasUntimed {
+				countRow(row, eventIdentity{code: untimedContentCode, hash: hash})
 			}
-			if index, exists := m.indexes[eventIdentity{scheme: scheme, hash: hash}]; exists && rows.Times[row] >= m.minUntimedTime {
-				counts[index]++
+		}
+		// An equal value proves nothing in a row that had a time, or that was sent without this ID field.
+		for index, row := range codes.Rows {
+			if codes.Ints[index] == code|untimedFlag && scheme != wholeEventScheme {
+				countRow(int(row), eventIdentity{code: code | untimedFlag, hash: hashes[row]})
 			}
 		}
 	}
@@ -146,7 +181,9 @@ func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 // FindStoredRows returns the rows of the record whose events have a match of their own in counts. Equal lines of different
 // requests are different events, so one that needs the anchor counts only if the whole anchor has matches.
 func (e MatchedEvents) FindStoredRows(counts MatchCounts) (rows RowSet) {
-	hasMatch := func(event matchedEvent) bool { return event.occurrence < counts[event.identityIndex] }
+	hasMatch := func(event matchedEvent) bool {
+		return event.occurrence < max(counts[event.patternIndexes[0]], counts[event.patternIndexes[1]])
+	}
 	isAnchorStored := !slices.ContainsFunc(e, func(event matchedEvent) bool { return event.isInAnchor && !hasMatch(event) })
 	for _, event := range e {
 		if hasMatch(event) && (isAnchorStored || !event.needsAnchor) {

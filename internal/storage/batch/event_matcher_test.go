@@ -36,7 +36,7 @@ func TestEventMatcherFollowsTheFieldsOfEachKey(t *testing.T) {
 		record := Record{Header: Header{EventIDField: test.field, ReceiptTime: receiptTime}, Batch: *FromEvents([]Event{test.resent})}
 		record.SetIdentity(test.identity)
 		var matcher EventMatcher
-		events := matcher.AddRecord(&record, minUntimedTime)
+		events := matcher.AddRecord(&record, ReceiptBounds{MinTime: minUntimedTime, MinIDTime: minUntimedTime, MaxIDTime: receiptTime})
 		require.Equal(t, test.isMatch, events.FindStoredRows(matcher.CountMatches(FromEvents([]Event{test.stored}))).Contains(0), name)
 		require.True(t, !test.isMatch || matcher.MayMatch(test.stored.Time, test.stored.Time), name)
 	}
@@ -64,7 +64,7 @@ func TestEventMatcherTakesEqualLinesForARetryOnlyIfTheAnchorIsStored(t *testing.
 	} {
 		for _, header := range []Header{{EventIDField: ContentKeyField}, {EventIDField: "id", HasContentKeys: true}} {
 			var matcher EventMatcher
-			events := matcher.AddRecord(&Record{Header: header, Batch: *FromEvents(test.events)}, 0)
+			events := matcher.AddRecord(&Record{Header: header, Batch: *FromEvents(test.events)}, ReceiptBounds{})
 			var expected RowSet
 			for _, row := range test.expectedRows {
 				expected.Add(row)

@@ -117,7 +117,7 @@ func (r *Record) decodeBody(version byte, packedSection []byte) error {
 		events.Columns[i].Name, events.Columns[i].Dictionary.Data = "", nil
 	}
 	events.Columns = slices.Grow(events.Columns[:0], r.ColumnCount)[:r.ColumnCount]
-	names, valueBudget := r.names, MaxBytes/valueOverheadBytes
+	names, valueBudget := r.names, MaxBytes/valueOverheadBytes+KeyColumnCount*r.RowCount
 	for i := range events.Columns {
 		column := &events.Columns[i]
 		nameLength := input.readCount(len(names))

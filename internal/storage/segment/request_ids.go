@@ -49,7 +49,7 @@ func getBucketTimes(key int64) timeRange {
 	return timeRange{first, first | (1<<requestBucketBits - 1)}
 }
 
-// RequestIDSet holds the request IDs that are not in a file yet. The zero value is empty.
+// RequestIDSet holds the request IDs and the fingerprints of events that are not in a file yet. The zero value is empty.
 //
 // Invariant: a file takes an ID only if its time range overlaps the ID's bucket. So a lookup needs only the files that overlap
 // [RequestQuery.GetTimeRange], whether or not the rows of the request still exist.
@@ -61,6 +61,25 @@ type RequestIDSet struct {
 func (s *RequestIDSet) AddRequest(header *batch.Header) {
 	if times, isIDStored := header.GetRequestTimes(); isIDStored {
 		s.entries = append(s.entries, newRequestEntry(header.RequestID, times.AnchorTime))
+	}
+}
+
+// AddRecord inserts the IDs that the file of record must have, and returns the rows for that file.
+func (s *RequestIDSet) AddRecord(record *batch.Record) *batch.Batch {
+	rows := record.AddKeyColumns()
+	s.AddRequest(&record.Header)
+	s.addFingerprints(rows.ListKeyTimeFingerprints())
+	return rows
+}
+
+// AddErasedRows inserts a fingerprint for each of rows that has an event key, so that no lookup misses its event. rows has all columns.
+func (s *RequestIDSet) AddErasedRows(rows *batch.Batch) {
+	s.addFingerprints(rows.ListRowFingerprints())
+}
+
+func (s *RequestIDSet) addFingerprints(fingerprints []batch.Fingerprint) {
+	for _, fingerprint := range fingerprints {
+		s.entries = append(s.entries, newRequestEntry(fingerprint.ID, fingerprint.AnchorTime))
 	}
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -30,14 +31,15 @@ func (f *Footer) AppendRequestBlocks(destination []*RequestBlock, query *Request
 	index := sort.Search(len(f.requestBlocks), func(index int) bool { return f.requestBlocks[index].lastKey >= first.key })
 	for ; index < len(f.requestBlocks) && f.requestBlocks[index].firstKey <= last.key; index++ {
 		block := &f.requestBlocks[index]
-		start := max(block.firstKey, first.key)
-		// The distance to the next key with the ID's prefix wraps at the end of a bucket.
-		if start+int64(uint32(first.key)-uint32(start)) <= block.lastKey {
+		if findNextKey(max(block.firstKey, first.key), first.key) <= block.lastKey {
 			destination = append(destination, block)
 		}
 	}
 	return destination
 }
+
+// findNextKey returns the first key from start on that has the ID prefix of key. The distance wraps at the end of a bucket.
+func findNextKey(start, key int64) int64 { return start + int64(uint32(key)-uint32(start)) }
 
 // RequestIDList is a decoded [RequestBlock]. It is immutable.
 type RequestIDList struct {
@@ -53,10 +55,11 @@ func (b *RequestBlock) Decode(data []byte) (RequestIDList, error) {
 // Contains reports whether l has the ID of query.
 func (l RequestIDList) Contains(query *RequestQuery) bool {
 	first, last := query.getEntries()
-	index := sort.Search(len(l.entries), func(index int) bool { return l.entries[index].key >= first.key })
-	for ; index < len(l.entries) && l.entries[index].key <= last.key; index++ {
-		if entry := &l.entries[index]; uint32(entry.key) == uint32(first.key) && entry.suffix == first.suffix {
-			return true
+	for target, entries := first, l.entries; len(entries) > 0; target.key += 1 << requestPrefixBits {
+		target.key = findNextKey(max(target.key, entries[0].key), first.key)
+		index, isFound := slices.BinarySearchFunc(entries, target, compareRequestEntries)
+		if entries = entries[index:]; isFound || target.key >= last.key {
+			return isFound && target.key <= last.key
 		}
 	}
 	return false

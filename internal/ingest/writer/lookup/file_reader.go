@@ -61,13 +61,12 @@ func (r *fileReader) readTimes(ctx context.Context, footer *segment.Footer, rowG
 	})
 }
 
-// readRows returns the fields of the selected rows.
+// readRows returns all columns of the selected rows.
 func (r *fileReader) readRows(ctx context.Context, footer *segment.Footer, rowGroup int, selection []uint32) (*batch.Batch, error) {
 	rows := new(batch.Batch)
 	err := r.decodeRange(ctx, footer.RowGroups[rowGroup].Range, func(data []byte) error {
 		return new(segment.Decoder).DecodeRows(rows, footer, rowGroup, data, selection)
 	})
-	rows.Columns = slices.DeleteFunc(rows.Columns, func(column batch.Column) bool { return segment.IsOrderColumn(column.Name) })
 	return rows, err
 }
 

@@ -71,6 +71,9 @@ type search struct {
 	*Finder
 	query     *Query
 	decodeJob *fairqueue.Job
+	// ids has query.Requests, and then a fingerprint for each of patternIndexes.
+	ids            []segment.RequestQuery
+	patternIndexes []int
 
 	mutex sync.Mutex // guards Result and damaged
 	Result
@@ -82,8 +85,13 @@ type search struct {
 func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
 	request := catalogclient.LookupRequest{Stream: query.Stream, MaxRevision: query.MaxRevision}
 	request.MinTime, request.MaxTime = query.Events.GetTimeRange()
-	for index := range query.Requests {
-		minTime, maxTime := query.Requests[index].GetTimeRange()
+	ids := slices.Clip(query.Requests)
+	var patternIndexes []int
+	for patternIndex, fingerprint := range query.Events.IterateFingerprints() {
+		ids, patternIndexes = append(ids, segment.RequestQuery(fingerprint)), append(patternIndexes, patternIndex)
+	}
+	for index := range ids {
+		minTime, maxTime := ids[index].GetTimeRange()
 		request.MinTime, request.MaxTime = min(request.MinTime, minTime), max(request.MaxTime, maxTime)
 	}
 	var previous *search
@@ -98,7 +106,7 @@ func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
 			return previous.Result, nil
 		}
 		previous = &search{
-			Finder: f, query: query, decodeJob: f.decodeSlots.NewJob(query.Stream.Tenant.ID, 1),
+			Finder: f, query: query, ids: ids, patternIndexes: patternIndexes, decodeJob: f.decodeSlots.NewJob(query.Stream.Tenant.ID, 1),
 			Result: Result{IsRequestStored: make([]bool, len(query.Requests)), EventMatches: batch.MatchCounts{}},
 		}
 		if err := previous.searchFiles(ctx, files); err != nil || len(previous.damaged) == 0 {
@@ -136,8 +144,8 @@ func (s *search) searchFiles(ctx context.Context, files []catalogclient.File) er
 
 func (s *search) searchFile(ctx context.Context, file *fileReader) error {
 	var requestIndexes []int
-	for index := range s.query.Requests {
-		if minTime, maxTime := s.query.Requests[index].GetTimeRange(); minTime <= file.MaxTime && file.MinTime <= maxTime {
+	for index := range s.ids {
+		if minTime, maxTime := s.ids[index].GetTimeRange(); minTime <= file.MaxTime && file.MinTime <= maxTime {
 			requestIndexes = append(requestIndexes, index)
 		}
 	}
@@ -159,7 +167,7 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 	indexesByBlock := map[*segment.RequestBlock][]int{}
 	var blocks []*segment.RequestBlock
 	for _, index := range requestIndexes {
-		blocks = footer.AppendRequestBlocks(blocks[:0], &s.query.Requests[index])
+		blocks = footer.AppendRequestBlocks(blocks[:0], &s.ids[index])
 		for _, block := range blocks {
 			indexesByBlock[block] = append(indexesByBlock[block], index)
 		}
@@ -169,11 +177,15 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 	for block, indexes := range indexesByBlock {
 		group.Go(func() error {
 			ids, err := file.readRequestIDs(ctx, block)
-			indexes := slices.DeleteFunc(indexes, func(index int) bool { return !ids.Contains(&s.query.Requests[index]) })
+			indexes := slices.DeleteFunc(indexes, func(index int) bool { return !ids.Contains(&s.ids[index]) })
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			for _, index := range indexes {
-				s.IsRequestStored[index] = true
+				if requestCount := len(s.IsRequestStored); index < requestCount {
+					s.IsRequestStored[index] = true
+				} else {
+					s.EventMatches.AddFingerprint(s.patternIndexes[index-requestCount])
+				}
 			}
 			return err
 		})
