@@ -23,7 +23,7 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if !replay.Record.Tenant.IsZero() && header.Tenant != replay.Record.Tenant {
 		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", header.Tenant, replay.Record.Tenant)
 	}
-	result, err := e.uploadReplayed(ctx, outputs)
+	result, err := e.uploadReplayed(ctx, outputs, record)
 	if err == nil {
 		result.RequestID = header.RequestID
 	}
@@ -36,13 +36,18 @@ func (e *Executor) ReplayBatch(ctx context.Context, replay *compactorclient.Repl
 	if err != nil {
 		return nil, err
 	}
-	return e.uploadReplayed(ctx, outputs)
+	return e.uploadReplayed(ctx, outputs, replay.Records...)
 }
 
-func (e *Executor) uploadReplayed(ctx context.Context, outputs []Output) (*compactorclient.ReplayResult, error) {
+// uploadReplayed uploads outputs, the files of the queue records in payloads.
+func (e *Executor) uploadReplayed(ctx context.Context, outputs []Output, payloads ...[]byte) (*compactorclient.ReplayResult, error) {
 	upload := &Upload{Pack: &packmeta.Pack{Tier: packmeta.TierWriter}}
 	for _, output := range outputs {
 		upload.addOutput(output)
+	}
+	for _, payload := range payloads {
+		header, _ := batch.DecodeHeader(payload) // encodeRecords has decoded it.
+		upload.Pack.AddIngestedBytes(0, header.GetIngestedBytes())
 	}
 	packs, err := e.uploadPacks(ctx, []*Upload{upload})
 	if err != nil {

@@ -42,15 +42,16 @@ func TestScrubReportsAnUnreadableOnlyCopy(t *testing.T) {
 	c.StartCompactor()
 	c.Commit(c.NewFile(first, 1))
 	require.NoError(t, c.Catalog.Compact(t.Context()))
-	c.Backends[0].SetHook(func(_ context.Context, operation objstoretest.Operation, _ string) error {
-		if operation == objstoretest.Get {
+	unreadable := c.ListFiles(first)[0].Object
+	c.Backends[0].SetHook(func(_ context.Context, operation objstoretest.Operation, name string) error {
+		if operation == objstoretest.Get && name == unreadable {
 			return errors.New("input/output error")
 		}
 		return nil
 	})
 	c.WaitUntil("the unreadable object is recorded", func() bool {
 		record, err := c.Metastore.GetRecord(t.Context(), "corrupt-objects")
-		return err == nil && string(record.Value) == c.ListFiles(first)[0].Object
+		return err == nil && string(record.Value) == unreadable
 	})
 }
 

@@ -98,6 +98,7 @@ func TestMigrationKeepsFilesLookupsAndTheEpoch(t *testing.T) {
 	report := runVerify(t, c)
 	require.Equal(t, &verify.Report{
 		Snapshot: report.Snapshot, EntryCount: 2, ManifestCount: 1, FileCount: 4, RowCount: 5, ByteCount: report.ByteCount, Problems: []verify.Problem{},
+		UsageObjectCount: report.UsageObjectCount,
 	}, report)
 }
 

@@ -109,9 +109,12 @@ func (e *packEncoder) encodePack(records []record) (*packmeta.Pack, []byte) {
 	group.Wait()
 
 	pack, data := e.joinOutputs(workers, tasks)
+	firstItem := 0
 	for _, task := range tasks {
 		for _, r := range task.records {
-			if r.err != nil {
+			if r.err == nil {
+				pack.AddIngestedBytes(firstItem, r.GetIngestedBytes())
+			} else { // Its replay counts it.
 				pack.Quarantined = append(pack.Quarantined, packmeta.QuarantinedRecord{
 					Tenant: r.Tenant, Partition: r.location.Partition, QueueOffset: r.location.Offset,
 					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: crc32c.Checksum(r.payload),
@@ -120,6 +123,7 @@ func (e *packEncoder) encodePack(records []record) (*packmeta.Pack, []byte) {
 				data = append(data, r.payload...)
 			}
 		}
+		firstItem += len(task.segments)
 	}
 	if pack.ItemCount() == 0 {
 		return nil, nil
