@@ -18,9 +18,10 @@
   garbage than that is only waiting for its grace period: without that rule, the older backups would go in the two minutes before the space arrives.
   The newest backup and the change log still restore every event (`TestBackupsDoNotKeepTheStoreFull`).
 - **Wrong guess:** that every object of a garbage record still exists. A record stays while a backup names one of its objects, so the others counted as space about to be freed, indefinitely.
-- **Open:** a writer uploads packs concurrently and commits them in order. In one failed run, two uncommitted packs of 8.8 and 4.2 MB took the space that their refused predecessor needed, after everything
-  else was compacted. It needs a disk within a few packs of its compacted contents (`TestKnownBugLaterPacksTakeTheSpaceOfARefusedOne`). Uploading in order after a refusal was not built: the refusal
-  surfaces only after seconds of retries, when the next pack is already stored.
+- **Third cause:** a writer uploads packs concurrently and commits them in order. In about one run of eight, uncommitted packs (once of 8.8 and 4.2 MB) took the space that their refused predecessor needed, after everything
+  else was compacted. Uploading in order after a refusal does not help: the refusal surfaces only after seconds of retries, when the next pack is already stored. Always uploading in order would add a slow upload's
+  duration to each of its successors. So a refusal now ends the pipeline's run, which deletes the later packs itself: garbage collection waits for their lease, and then for a listing. The first pack of a run is uploaded alone,
+  and is the only one that waits for space. It is not cut again meanwhile, since it would grow with the backlog (`TestLaterPackGivesUpTheSpaceThatARefusedOneNeeds`, which hung before).
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
 - **Gap,** found by an independent model tester of storage: a job of one pack copied files of under 700 rows uncompressed, so the output of a pack of many small
   tenants never fit the reserve. Such a job now encodes every file (`TestReclaimEncodesALoneSmallSegment`).

@@ -15,7 +15,6 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // sendMessages sends one request of eventCount events, whose messages come from generateMessage.
@@ -72,14 +71,14 @@ func TestBackupsDoNotKeepTheStoreFull(t *testing.T) {
 	require.GreaterOrEqual(t, a.countRows("true"), visibleCount)
 }
 
-// A full store refuses a writer's pack, and admits its smaller successors. Those cannot be committed before it, and keep the space that
-// it needs, although all events would fit once compacted. It shows in about one run of eight. The control has a larger disk.
-func TestKnownBugLaterPacksTakeTheSpaceOfARefusedOne(t *testing.T) {
+// A full store refuses a writer's pack, and admits its smaller successors. Those cannot be committed before it, so they must not keep the
+// space that it needs. All events fit once they are compacted.
+func TestLaterPacksLeaveTheSpaceOfARefusedOne(t *testing.T) {
 	const eventCount = backlogRequestCount * backlogRequestEventCount
-	d, a := startFullStore(t, selectByTrigger(40, 80))
+	d, a := startFullStore(t, 40)
 	d.startNode("compactor-0")
 	isComplete := pollUntil(time.Minute, func() bool { return a.countRows("true") == eventCount })
-	knownbugs.ReportResult(t, !isComplete, "%d of %d acknowledged events are visible within 60 s", a.countRows("true"), eventCount)
+	require.True(t, isComplete, "%d of %d acknowledged events are visible within 60 s", a.countRows("true"), eventCount)
 }
 
 // A small store has no space for the next pack, but has refused none yet.

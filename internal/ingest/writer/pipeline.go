@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 const (
@@ -27,7 +28,10 @@ var errRestoredSinceClaims = errors.New("the metastore was restored after the pa
 
 // pendingPack is an encoded cycle on its way to its commit.
 //
-// Invariant: a pipeline's packs are uploaded concurrently but committed in the order of their cycles.
+// Invariants:
+//  1. A pipeline's packs are uploaded concurrently but committed in the order of their cycles.
+//  2. No pack waits for space in the object store while a later one holds any. Only the first pack of a run of consume waits, and it is
+//     uploaded alone. The refusal of another one ends the run, which deletes the later packs.
 type pendingPack struct {
 	commit   metastore.Commit
 	data     []byte
@@ -68,6 +72,8 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 			if err = uploadErr; err == nil {
 				err = w.commitPack(uploadContext, pack)
 			}
+		} else if errors.Is(err, objstore.ErrNoSpace) {
+			w.deleteUnsubmittedPack(commitContext, pack)
 		}
 		pack.releaseLease()
 		if err != nil {
@@ -81,7 +87,7 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 
 // producePacks encodes cycles and starts their uploads until readContext ends.
 func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, scope claimScope, encode encodeFunc, pending chan<- *pendingPack) {
-	for {
+	for isFirst := true; ; isFirst = false {
 		next, err := source.readCycle(readContext)
 		if err != nil || w.withholdRevokedRecords(readContext, next.records) != nil {
 			return
@@ -105,12 +111,17 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		if err != nil {
 			return
 		}
-		go func() {
-			err := w.uploadPack(uploadContext, pack)
+		upload := func() {
+			err := w.uploadPack(uploadContext, pack, func() bool { return isFirst && readContext.Err() == nil })
 			encoder.releaseBuffer(pack.data)
 			pack.data = nil
 			pack.uploaded <- err
-		}()
+		}
+		if isFirst {
+			upload()
+		} else {
+			go upload()
+		}
 		pending <- pack
 	}
 }
@@ -122,13 +133,15 @@ func (p *pendingPack) releaseLease() {
 	}
 }
 
-// uploadPack stores the pack under a new name. Garbage collection deletes what failed attempts leave.
-func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
+// uploadPack stores the pack under a new name. Garbage collection deletes what failed attempts leave. It returns
+// [objstore.ErrNoSpace] unless waitsForSpace.
+func (w *writer) uploadPack(ctx context.Context, pack *pendingPack, waitsForSpace func() bool) error {
 	entry := pack.commit.Pack
 	if entry == nil {
 		return nil
 	}
-	return w.retryUntilDone(ctx, "upload", func() (err error) {
+	var refusal error
+	err := w.retryUntilDone(ctx, "upload", func() (err error) {
 		pack.releaseLease()
 		if pack.commit.Lease, err = w.leases.Acquire(ctx); err != nil {
 			return err
@@ -137,9 +150,26 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 			return err
 		}
 		entry.Object = pack.commit.Lease.NewObjectName()
-		entry.Locations, err = w.Objects.Put(ctx, entry.Object, pack.data)
+		if entry.Locations, err = w.Objects.Put(ctx, entry.Object, pack.data); errors.Is(err, objstore.ErrNoSpace) && !waitsForSpace() {
+			refusal = err
+			return nil
+		}
 		return errors.Join(err, failpoint.Hit("writer/after-upload"))
 	})
+	return errors.Join(err, refusal)
+}
+
+// deleteUnsubmittedPack frees the space of a pack at once. Garbage collection would wait for the end of its lease.
+//
+// REQUIRES: no commit of pack was attempted, and none will be.
+func (w *writer) deleteUnsubmittedPack(ctx context.Context, pack *pendingPack) {
+	entry := pack.commit.Pack
+	if entry == nil || len(entry.Locations) == 0 {
+		return
+	}
+	if err := w.Objects.Delete(ctx, entry.Object, entry.Locations...); err != nil {
+		w.logger.Warn("an abandoned pack is left to garbage collection", "object", entry.Object, "error", err)
+	}
 }
 
 // commitPack repeats the commit while its outcome is unknown, and then trims the queue.
