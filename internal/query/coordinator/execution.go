@@ -34,6 +34,8 @@ type execution struct {
 	// scanProgress is set by trackFiles.
 	progress     *queryProgress
 	scanProgress *scanProgress
+	// memberProgress has the progress of each query that shares this scan.
+	memberProgress []*queryProgress
 	// lostWorkers names the workers that failed while they held outputs of an earlier execution of the query.
 	lostWorkers []string
 	// window is nil unless openWindow has found that the plan can have slices.

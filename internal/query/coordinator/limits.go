@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -48,7 +50,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 		if t.states == nil {
 			t.states = map[tenant.Ref]*tenantState{}
 		}
-		state = &tenantState{}
+		state = &tenantState{fillScans: semaphore.NewWeighted(maxFillScans)}
 		t.states[owner] = state
 	}
 	state.lastUsed = now
@@ -57,8 +59,10 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 
 // tenantState enforces one tenant's limits on concurrency and read bytes.
 type tenantState struct {
-	lastUsed time.Time
-	loads    workerLoads
+	lastUsed  time.Time
+	loads     workerLoads
+	gatherer  scanGatherer
+	fillScans *semaphore.Weighted
 	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
 	querySlots, tailSlots querySlots
 

@@ -13,6 +13,7 @@ type metrics struct {
 	queries, restarts                     *prometheus.CounterVec
 	duration                              prometheus.Histogram
 	movedTasks, mergeTasks, memoryRetries prometheus.Counter
+	sharedScans, sharedScanMembers        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +34,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		memoryRetries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_memory_retries_total", Help: "Tasks that ran out of memory, and were run again beside fewer others.",
+		}),
+		sharedScans: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_query_shared_scans_total", Help: "Scans that updated the slices of several queries at once.",
+		}),
+		sharedScanMembers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_query_shared_scan_members_total", Help: "Queries in those scans.",
 		}),
 		restarts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file, a shortage of memory or an update of their slices, by error code.",

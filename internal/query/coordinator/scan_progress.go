@@ -32,7 +32,9 @@ func (e *execution) trackFiles(files []catalogclient.File) {
 	if e.progress == nil {
 		return
 	}
-	e.progress.addFiles(files)
+	for _, progress := range e.listProgress() {
+		progress.addFiles(files)
+	}
 	e.scanProgress = &scanProgress{execution: e, remainingFileCount: int64(len(files)), remainingRowCount: sumRowCounts(files)}
 	if !e.publishesPartials() {
 		return
@@ -41,6 +43,21 @@ func (e *execution) trackFiles(files []catalogclient.File) {
 	e.scanProgress.remainingRanges = make(map[catalogclient.FileID]plan.TimeRange, len(files))
 	for index := range files {
 		e.scanProgress.remainingRanges[files[index].ID()] = worker.GetTimeRange(&files[index])
+	}
+}
+
+// listProgress returns the progress of each query for which e scans.
+func (e *execution) listProgress() []*queryProgress {
+	if e.memberProgress != nil {
+		return e.memberProgress
+	}
+	return []*queryProgress{e.progress}
+}
+
+func (s *scanProgress) finishCounts(fileCount, rowCount int64, stats queryresult.Stats) {
+	members := s.execution.listProgress()
+	for position, progress := range members {
+		progress.finishCounts(fileCount, rowCount, divideCosts(stats, len(members), position))
 	}
 }
 
@@ -63,13 +80,13 @@ func (s *scanProgress) finishFiles(files []catalogclient.File, deferredIndexes [
 	}
 	s.remainingFileCount, s.remainingRowCount = s.remainingFileCount-fileCount, s.remainingRowCount-rowCount
 	s.hasUnpublishedFiles = s.remainingRanges != nil
-	s.execution.progress.finishCounts(fileCount, rowCount, stats)
+	s.finishCounts(fileCount, rowCount, stats)
 }
 
 // finishSkippedFiles marks all remaining files as done.
 func (s *scanProgress) finishSkippedFiles() {
 	if s != nil {
-		s.execution.progress.finishCounts(s.remainingFileCount, s.remainingRowCount, queryresult.Stats{})
+		s.finishCounts(s.remainingFileCount, s.remainingRowCount, queryresult.Stats{})
 		s.remainingFileCount, s.remainingRowCount = 0, 0
 	}
 }

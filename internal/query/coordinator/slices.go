@@ -3,12 +3,8 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -17,20 +13,16 @@ import (
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
-const (
-	// maxSlicedAttempts is the number of snapshots on which a statement of several scans is tried with slices.
-	maxSlicedAttempts = 4
-	// fillRetryDelay follows a refusal of the scan queue. A fill waits where a client's scan would get 429.
-	fillRetryDelay = time.Second
-)
+// maxSlicedAttempts is the number of snapshots on which a statement of several scans is tried with slices.
+const maxSlicedAttempts = 4
 
 // KeepCheckpoints writes the checkpoints of the coordinator's slices, and follows those of other workers, until ctx ends.
 func (c *Coordinator) KeepCheckpoints(ctx context.Context) { c.slices.Run(ctx) }
 
-// openWindow sets e.window, once. It stays nil if the query bypasses slices.
-func (e *execution) openWindow(ctx context.Context) {
+// openWindow sets e.window, once. It stays nil if the query bypasses slices. isOnlyScan is set if e.plan is the whole statement.
+func (e *execution) openWindow(ctx context.Context, isOnlyScan bool) {
 	if request := e.request; !e.bypassesSlices && !request.NoCache && !request.IsTail && request.AfterSnapshot == 0 && request.UntilSnapshot == 0 && e.window == nil {
-		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan)
+		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, isOnlyScan && !request.IsPaired)
 	}
 }
 
@@ -42,7 +34,7 @@ func (e *execution) hasSlices() bool {
 // to complete, since a refresh needs few of the files.
 func (e *execution) listFirstStage(ctx context.Context) (*catalogclient.Listing, error) {
 	if !e.hasStages() && len(e.plan.WarningScans) == 0 {
-		if e.openWindow(ctx); e.hasSlices() {
+		if e.openWindow(ctx, true); e.hasSlices() {
 			return &catalogclient.Listing{}, nil
 		}
 	}
@@ -51,7 +43,7 @@ func (e *execution) listFirstStage(ctx context.Context) (*catalogclient.Listing,
 
 // readSlices is scanFiles for a repeated query. If it returns no response and no error, listing is complete and needs a scan.
 func (e *execution) readSlices(ctx context.Context, listing *catalogclient.Listing) (*queryclient.Response, error) {
-	if e.openWindow(ctx); !e.hasSlices() {
+	if e.openWindow(ctx, false); !e.hasSlices() {
 		return nil, nil
 	}
 	result, err := e.window.Read(ctx, e.newSliceRequest(ctx, listing.Snapshot))
@@ -102,11 +94,11 @@ func (e *execution) mergePartials(ctx context.Context, partials []queryresult.Pa
 
 func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timeslice.Request {
 	// A fill outlives e, so it gets a copy without the query's resources.
-	template := execution{coordinator: e.coordinator, request: new(*e.request), plan: e.plan, tenant: e.tenant, progress: e.progress, isRepeated: true}
+	template := &execution{coordinator: e.coordinator, request: new(*e.request), plan: e.plan, tenant: e.tenant, progress: e.progress, isRepeated: true}
 	limits := e.request.Tenant.Limits
 	request := timeslice.Request{
 		Tenant: e.request.Tenant, Plan: e.plan, AllowStale: e.request.AllowStale, MinSnapshot: e.request.MinSnapshot, Snapshot: snapshot,
-		Scan: template.scanJob, ExpectFiles: e.progress.expectFiles,
+		OpenScanner: template.openScanner, ExpectFiles: e.progress.expectFiles,
 		// All queries that fit in the slots and their queue may wait for one update.
 		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: limits.QueryConcurrency + waitingPerSlot*(limits.QueryConcurrency+1),
 	}
@@ -133,43 +125,4 @@ func (e *execution) previewSlices(ctx context.Context, covered plan.TimeRange, p
 		}
 		return err
 	})
-}
-
-// scanJob implements timeslice.Request.Scan with a copy of the execution.
-func (e execution) scanJob(ctx context.Context, job timeslice.Job) (scanned []queryresult.Slice, _ queryresult.Stats, err error) {
-	e.request, e.plan, job.Files = new(*e.request), e.plan.WithGrid(job.Grid), slices.Clone(job.Files)
-	e.request.Query.Grid = job.Grid
-	defer e.openQuery()()
-	defer e.query.RecoverPanic(&err)
-	if e.query.SetPriority(worker.ComputeDueTime(0), job.IsRefresh); !e.defersIndexes() {
-		if job.Files, err = e.excludeFiles(ctx, job.Files); err != nil {
-			return nil, e.stats, err
-		}
-	}
-	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(job.Files))
-	if e.query.SetPriority(e.dueTime, job.IsRefresh); !job.IsRefresh {
-		release, err := e.query.AdmitScan(ctx)
-		for apierror.HasCode(err, worker.CodeScanQueueFull) && retry.Sleep(ctx, fillRetryDelay) {
-			release, err = e.query.AdmitScan(ctx)
-		}
-		if err != nil {
-			return nil, e.stats, err
-		}
-		defer release()
-	}
-	e.executor = e.thread.NewExecutor(e.plan)
-	defer e.executor.Close()
-	e.trackFiles(job.Files)
-	if _, err = e.runSchedules(ctx, job.Files, job.IsRefresh); err == nil {
-		err = e.findExcludedFields(ctx)
-	}
-	if err != nil {
-		return nil, e.stats, err
-	}
-	e.scanProgress.finishSkippedFiles()
-	err = e.thread.Run(ctx, func() (err error) {
-		scanned, err = e.executor.EncodeSlices()
-		return err
-	})
-	return scanned, e.stats, err
 }

@@ -17,11 +17,22 @@ import (
 // cellOverhead approximates the bytes of a cell with empty tables.
 const cellOverhead = 1024
 
-// cellTable is the state of a plan with a Grid: one state for each cell that has a matching row.
+// cellTables is the state of a plan with a Grid. It has an element for each of Plan.ListMembers.
 //
-// Each piece of its Partial holds the bounds, the oldest revision and all pieces of one cell.
+// Each piece of its Partial holds the index of a member, and the bounds, the oldest revision and all pieces of one of its cells.
+type cellTables []*cellTable
+
+func newCellTables(e *Executor) (tables cellTables) {
+	for _, member := range e.plan.ListMembers() {
+		tables = append(tables, &cellTable{executor: e, plan: member, cells: map[int64]*cell{}})
+	}
+	return tables
+}
+
+// cellTable has one state for each cell of plan that has a matching row.
 type cellTable struct {
 	executor *Executor
+	plan     *plan.Plan
 	// cells is keyed by the start of the cell.
 	cells map[int64]*cell
 }
@@ -46,10 +57,10 @@ func (t *cellTable) extendCell(start int64, bounds plan.TimeRange, oldestRevisio
 	c, e := t.cells[start], t.executor
 	if c == nil {
 		e.runtime.Memory.Charge(cellOverhead)
-		if c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); e.plan.Shape == plan.Events {
-			c.rows = new(sort.NewRowCollector(e.plan, &e.runtime))
+		if c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); t.plan.Shape == plan.Events {
+			c.rows = new(sort.NewRowCollector(t.plan, &e.runtime))
 		} else {
-			c.groups = aggregate.NewGroupTable(e.plan, &e.runtime, &e.spillLimits)
+			c.groups = aggregate.NewGroupTable(t.plan, &e.runtime, &e.spillLimits)
 		}
 		t.cells[start] = c
 	}
@@ -67,7 +78,7 @@ type cellRows struct {
 
 // addRows adds the rows of f, whose times are within bounds, to their cells.
 func (t *cellTable) addRows(f *vector.Frame, g *scan.RowGroup, bounds plan.TimeRange, oldestRevision int64) {
-	grid := t.executor.plan.Grid
+	grid, bounds := t.plan.Grid, bounds.Intersect(t.plan.TimeRange)
 	first, isInGrid := grid.FindCell(bounds.Min)
 	parts := []cellRows{{cell: first, bounds: bounds, isInGrid: isInGrid, selection: f.Selection}}
 	if !first.Contains(bounds) {
@@ -80,7 +91,7 @@ func (t *cellTable) addRows(f *vector.Frame, g *scan.RowGroup, bounds plan.TimeR
 			continue
 		}
 		mark, frame := f.StepArena.GetMark(), &vector.Frame{Workspace: f.Workspace, Input: g, Selection: part.selection}
-		switch c := t.extendCell(part.cell.Min, part.bounds, oldestRevision); t.executor.plan.Shape {
+		switch c := t.extendCell(part.cell.Min, part.bounds, oldestRevision); t.plan.Shape {
 		case plan.Events:
 			c.rows.AddRows(frame, g)
 		case plan.Groups:
@@ -145,26 +156,30 @@ func (t *cellTable) encodeSlices(w *vector.Workspace) (encoded []queryresult.Sli
 }
 
 // Encode implements scanState.
-func (t *cellTable) Encode(w *vector.Workspace) (partial queryresult.Partial) {
-	for _, slice := range t.encodeSlices(w) {
-		partial = append(partial, codec.EncodePiece(w, func(out *codec.Encoder) {
-			for _, word := range []int64{slice.Bounds.Min, slice.Bounds.Max, slice.OldestRevision} {
-				out.WriteWord(uint64(word))
-			}
-			for _, piece := range slice.Partial {
-				out.AttachBytes(piece)
-			}
-		}))
+func (tables cellTables) Encode(w *vector.Workspace) (partial queryresult.Partial) {
+	for memberIndex, t := range tables {
+		for _, slice := range t.encodeSlices(w) {
+			partial = append(partial, codec.EncodePiece(w, func(out *codec.Encoder) {
+				out.WriteCount(memberIndex)
+				for _, word := range []int64{slice.Bounds.Min, slice.Bounds.Max, slice.OldestRevision} {
+					out.WriteWord(uint64(word))
+				}
+				for _, piece := range slice.Partial {
+					out.AttachBytes(piece)
+				}
+			}))
+		}
 	}
 	return partial
 }
 
 // Merge implements scanState.
-func (t *cellTable) Merge(w *vector.Workspace, partial queryresult.Partial) {
+func (tables cellTables) Merge(w *vector.Workspace, partial queryresult.Partial) {
 	for _, piece := range partial {
 		in := codec.OpenPiece(w, piece)
+		t := tables[in.ReadIndex(len(tables))]
 		bounds, oldestRevision := plan.TimeRange{Min: int64(in.ReadWord()), Max: int64(in.ReadWord())}, int64(in.ReadWord())
-		cell, exists := t.executor.plan.Grid.FindCell(bounds.Min)
+		cell, exists := t.plan.Grid.FindCell(bounds.Min)
 		in.Require(exists && cell.Contains(bounds))
 		var pieces queryresult.Partial
 		for len(in.Data) > 0 {
@@ -174,17 +189,18 @@ func (t *cellTable) Merge(w *vector.Workspace, partial queryresult.Partial) {
 	}
 }
 
-// EncodeSlices returns the partial result of each cell that has a matching row, in order of time. They are not charged to the budget.
-// A plan without a Grid has one cell, whose OldestRevision is not set.
-func (e *Executor) EncodeSlices() (encoded []queryresult.Slice, err error) {
-	if !e.hasInput {
-		return nil, nil
+// EncodeSlices returns, for each of Plan.ListMembers, the partial result of each cell that has a matching row, in order of time.
+// They are not charged to the budget. A plan without a Grid has one cell, whose OldestRevision is not set.
+func (e *Executor) EncodeSlices() (encoded [][]queryresult.Slice, err error) {
+	if encoded = make([][]queryresult.Slice, len(e.plan.ListMembers())); !e.hasInput {
+		return encoded, nil
 	}
 	err = e.runtime.Run(int(e.runtime.Memory.Used), func(w *vector.Workspace) {
-		if e.cells != nil {
-			encoded = e.cells.encodeSlices(w)
-		} else {
-			encoded = []queryresult.Slice{{Bounds: e.plan.TimeRange, Partial: e.getState().Encode(w)}}
+		for memberIndex, t := range e.cells {
+			encoded[memberIndex] = t.encodeSlices(w)
+		}
+		if e.cells == nil {
+			encoded[0] = []queryresult.Slice{{Bounds: e.plan.TimeRange, Partial: e.getState().Encode(w)}}
 		}
 	})
 	return encoded, err

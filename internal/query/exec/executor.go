@@ -59,7 +59,7 @@ type Executor struct {
 	// bounds takes the place of rows if the plan has FindsSortBound.
 	bounds *sort.BoundFinder
 	// cells replaces all three if the plan has a Grid.
-	cells          *cellTable
+	cells          cellTables
 	oldestRevision int64
 }
 
@@ -69,7 +69,7 @@ func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e.spillLimits = cmp.Or(options.spillLimits, aggregate.DefaultSpillLimits)
 	e.runtime.Init(options.Budget, options.Yield, options.IsSourceVerified)
 	if e.rows = sort.NewRowCollector(p, &e.runtime); len(p.Grid) > 0 {
-		e.cells, e.oldestRevision = &cellTable{executor: e, cells: map[int64]*cell{}}, options.OldestRevision
+		e.cells, e.oldestRevision = newCellTables(e), options.OldestRevision
 	} else if p.Shape != plan.Events {
 		e.groups = aggregate.NewGroupTable(p, &e.runtime, &e.spillLimits)
 	} else if p.FindsSortBound {
@@ -85,7 +85,7 @@ func (e *Executor) SetExpectsMatches(expectsMatches bool) { e.scanner.ExpectsMat
 // ScanFile adds every row group of a file: SelectRowGroups, then ScanRowGroup for each.
 func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source scan.Source) error {
 	return e.runtime.Run(int(footer.RowCount)*vector.WorkspaceBytesPerRow, func(w *vector.Workspace) {
-		for _, index := range e.scanner.SelectRowGroups(ctx, w, footer, source, e.GetNeededRange()) {
+		for _, index := range e.selectRowGroups(ctx, w, footer, source) {
 			e.scanRowGroup(ctx, w, footer, source, index)
 		}
 	})
@@ -95,7 +95,7 @@ func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source 
 // filters cannot exclude, in the plan's TimeOrder. It calls source at most once.
 func (e *Executor) SelectRowGroups(ctx context.Context, footer *segment.Footer, source scan.Source) (indexes []int, err error) {
 	err = e.runtime.Run(0, func(w *vector.Workspace) {
-		indexes = e.scanner.SelectRowGroups(ctx, w, footer, source, e.GetNeededRange())
+		indexes = e.selectRowGroups(ctx, w, footer, source)
 	})
 	return indexes, err
 }

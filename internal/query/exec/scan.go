@@ -13,6 +13,13 @@ import (
 // Below it, a scan reads its outputs only if a row passes its own threshold, which it could not do while it borrows.
 const minSharedRowCount = 1000
 
+func (e *Executor) selectRowGroups(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source scan.Source) []int {
+	if len(e.plan.Members) > 0 {
+		return e.scanner.SelectMemberRowGroups(ctx, w, footer, source)
+	}
+	return e.scanner.SelectRowGroups(ctx, w, footer, source, e.GetNeededRange())
+}
+
 // scanRowGroup implements Executor.ScanRowGroup. It calls source at most twice for chunks, and once for token filters.
 func (e *Executor) scanRowGroup(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source scan.Source, index int) {
 	vector.AbortOnError(ctx.Err())
@@ -22,6 +29,16 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *vector.Workspace, footer
 		return
 	}
 	defer w.ReleaseArenas()
+	if len(e.plan.Members) > 0 {
+		var target *Executor
+		e.scanner.FilterMemberRows(ctx, w, footer, source, index, func(memberIndex int, g *scan.RowGroup, selection []uint32) {
+			if target == nil {
+				target = e.selectTarget(g)
+			}
+			target.cells[memberIndex].addRows(&vector.Frame{Workspace: w, Input: g, Selection: selection}, g, scan.GetTimeRange(metadata), e.oldestRevision)
+		})
+		return
+	}
 	g, selection := e.scanner.FilterRowGroup(ctx, w, footer, source, index, needed)
 	if len(selection) == 0 {
 		return
@@ -31,7 +48,7 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *vector.Workspace, footer
 		if e.plan.Shape == plan.Fields {
 			g.OutputRanges = []segment.Range{metadata.Range}
 		}
-		e.selectTarget(g).cells.addRows(f, g, needed.Intersect(scan.GetTimeRange(metadata)), e.oldestRevision)
+		e.selectTarget(g).cells[0].addRows(f, g, needed.Intersect(scan.GetTimeRange(metadata)), e.oldestRevision)
 		return
 	}
 	switch e.plan.Shape {

@@ -19,6 +19,9 @@ const (
 // Compile parses and binds request.SQL: a SELECT, or "DESCRIBE table [WHERE ...]", which returns the columns
 // name, kind and count of every field. Equal requests give equal plans. Errors are *apierror.Error with a position.
 func Compile(request Request) (*Plan, error) {
+	if len(request.Members) > 0 {
+		return compileMembers(request.Members)
+	}
 	stages, err := compileStatement(request)
 	if err != nil {
 		return nil, ConvertError(request.SQL, err)

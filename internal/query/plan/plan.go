@@ -74,6 +74,8 @@ type Request struct {
 	WarningScan *WarningScanRequest `cbor:",omitempty"`
 	// Grid, if not empty, is the argument of Plan.WithGrid.
 	Grid Grid `cbor:",omitempty"`
+	// Members, if not empty, replaces all other fields. The result is Combine of their plans.
+	Members []Request `cbor:",omitempty"`
 	// IgnoresInputOrder lets stage 0 read partitions if it satisfies CanIgnoreInputOrder. Its rows that tie in ORDER BY are then in the
 	// order of their hashes.
 	IgnoresInputOrder bool `cbor:",omitempty"`
@@ -154,6 +156,8 @@ type Plan struct {
 	TimeRange TimeRange
 	// Grid is empty unless WithGrid has set it.
 	Grid Grid
+	// Members is empty unless Combine has set it. The plan then has no expression of its own.
+	Members []*Plan
 	// TimeOrder is not Unordered if the query returns events (not groups) by _time with a LIMIT.
 	TimeOrder TimeOrder
 	// isSortedByTime reports that the first item of ORDER BY is _time, or a time column of Input.

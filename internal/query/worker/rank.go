@@ -40,10 +40,12 @@ type queryRank struct {
 	cpuTime, expectedCPUTime, shortCPUTime time.Duration
 	// dueTime is 0 until the query's files are known.
 	dueTime int64
+	// memberCount is the number of queries that share this one's scan. Each may have shortCPUTime.
+	memberCount int
 }
 
 func newQueryRank(cpuSlotCount int) *queryRank {
-	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), shortCPUTime: maxShortCPUTime}
+	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), shortCPUTime: maxShortCPUTime, memberCount: 1}
 }
 
 func (r *queryRank) setDueTime(dueTime int64, isRefresh bool) {
@@ -53,6 +55,12 @@ func (r *queryRank) setDueTime(dueTime int64, isRefresh bool) {
 		r.shortCPUTime = maxRefreshCPUTime
 	}
 	r.updateLocked()
+}
+
+func (r *queryRank) setMemberCount(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.memberCount = count
 }
 
 func (r *queryRank) addCPUTime(cpuTime time.Duration) {
@@ -73,7 +81,7 @@ func (r *queryRank) expectRowGroups(footer *segment.Footer, indexes []int) {
 }
 
 func (r *queryRank) updateLocked() {
-	isShort := max(r.cpuTime, r.expectedCPUTime) < r.shortCPUTime
+	isShort := max(r.cpuTime/time.Duration(r.memberCount), r.expectedCPUTime) < r.shortCPUTime
 	r.isInteractive.Store(isShort && r.shortCPUTime == maxRefreshCPUTime)
 	if isShort || r.dueTime == 0 {
 		r.value.Store(int64(r.cpuTime))

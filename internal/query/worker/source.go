@@ -208,9 +208,10 @@ func (s *source) getCachedRange(location segment.Range) ([]byte, bool) {
 }
 
 // cacheRange adds data to the byte range cache. A part of a larger buffer is copied, so that it does not retain the rest.
+// A fill adds nothing, since its slices replace the file.
 func (s *source) cacheRange(location segment.Range, data []byte, isPartOfBuffer bool) {
 	query, ranges := s.query, s.query.worker.ranges
-	if !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
+	if isFill := s.isSliced && !query.isRefresh.Load(); isFill || !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
 		return
 	}
 	if isPartOfBuffer {

@@ -169,6 +169,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		totalBytes += task.Files[index].Size
 	}
 	defer func() { q.memory.Release(reservedBytes) }()
+	q.rank.setMemberCount(len(p.ListMembers()))
 	if task.LowMemory {
 		q.memory.isSequential.Store(true)
 	}

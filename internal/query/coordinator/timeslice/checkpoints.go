@@ -18,9 +18,9 @@ import (
 const (
 	// checkpointInterval is the least time between the checkpoints of a tenant, and fillCheckpointInterval replaces it after a fill.
 	// A catalog lists the commits since then for three minutes.
-	checkpointInterval, fillCheckpointInterval = time.Minute, 10 * time.Second
+	checkpointInterval, fillCheckpointInterval = time.Minute, 5 * time.Second
 	// sweepInterval is how often the tenants are checked for a checkpoint that is due.
-	sweepInterval = 2 * time.Second
+	sweepInterval = time.Second
 	// directoryInterval is how often all checkpoints are listed. So the query of a tenant without one waits for no request.
 	directoryInterval = 20 * time.Second
 	// checkpointTimeout bounds each listing, read and write.
@@ -30,7 +30,7 @@ const (
 	// maxCheckpointBytes bounds the windows of one checkpoint, and the stored bytes that a worker reads at once.
 	maxCheckpointBytes = 64 << 20
 	// maxConcurrentWrites bounds the checkpoints that a worker encodes and uploads at once.
-	maxConcurrentWrites = 4
+	maxConcurrentWrites = 16
 )
 
 // checkpointState is the part of tenantWindows that tracks its checkpoints.

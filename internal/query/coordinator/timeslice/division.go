@@ -3,6 +3,7 @@ package timeslice
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -37,10 +38,11 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	shared.division = started
 	shared.owner.divisionCount++
 	u := &update{
-		Request: finished.Request, store: s, owner: shared.owner, set: started.set, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
-		width: cell.Width, isFill: true,
+		Request: finished.Request, store: s, set: started.set, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
+		width: cell.Width, isFill: true, isDivision: true,
 	}
-	u.Snapshot = 0
+	// The scanner of finished is still open, so the divisions of a dashboard's panels wait for each other.
+	u.Snapshot, u.scanner = 0, u.OpenScanner()
 	go func() {
 		defer cancel()
 		s.metrics.recordUpdate("division", w.runDivision(ctx, started, u))
@@ -52,10 +54,9 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	}()
 }
 
-// findSeedToDivide returns the span of a first query's slice if the window ends near the present, and so is likely to slide.
+// findSeedToDivide returns the span of a first query's slice if the window is likely to slide.
 func findSeedToDivide(set *sliceSet, bounds plan.TimeRange) (cell plan.GridSpan, exists bool) {
-	now := time.Now()
-	if len(set.leaves) == 0 || addSaturating(bounds.Max, clipToPast(bounds, now)/8) < now.UnixNano() {
+	if len(set.leaves) == 0 || !isLikelyToSlide(bounds, time.Now()) {
 		return cell, false
 	}
 	cell = set.spans[set.findSpan(set.leaves[0].Bounds.Min)].GridSpan
@@ -65,6 +66,8 @@ func findSeedToDivide(set *sliceSet, bounds plan.TimeRange) (cell plan.GridSpan,
 func (w *Window) runDivision(ctx context.Context, running *division, u *update) (err error) {
 	s, shared := w.store, w.window
 	defer s.recoverPanic(&err)
+	closeScanner := sync.OnceFunc(u.scanner.Close)
+	defer closeScanner()
 	for isComplete := false; !isComplete; {
 		if isComplete, err = u.runStep(ctx); err != nil {
 			return w.classifyError(ctx, err)
@@ -80,6 +83,7 @@ func (w *Window) runDivision(ctx context.Context, running *division, u *update) 
 			return context.Canceled
 		}
 	}
+	closeScanner()
 	select {
 	case shared.lock <- struct{}{}:
 		defer func() { <-shared.lock }()

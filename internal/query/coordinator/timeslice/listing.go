@@ -120,6 +120,13 @@ func getFileBounds(files []catalogclient.File) plan.TimeRange {
 	return bounds
 }
 
+func sumRowCounts(files []catalogclient.File) (rowCount int64) {
+	for index := range files {
+		rowCount += files[index].RowCount
+	}
+	return rowCount
+}
+
 func getOldestRevision(files []catalogclient.File) int64 {
 	oldest := int64(math.MaxInt64)
 	for index := range files {

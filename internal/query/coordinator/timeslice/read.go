@@ -24,14 +24,6 @@ const CodeSuperseded = "query_superseded"
 // abandonTimeout is how long an update continues after its last client has left. The next refresh arrives within that time.
 const abandonTimeout = time.Minute
 
-// Job is a scan of Files over the times of Grid.
-type Job struct {
-	Grid  plan.Grid
-	Files []catalogclient.File
-	// IsRefresh is false for a step of a fill.
-	IsRefresh bool
-}
-
 // Request is a query of a repeated window. Its first two functions may be called after Read has returned, and concurrently.
 type Request struct {
 	Tenant      tenant.Tenant
@@ -40,8 +32,8 @@ type Request struct {
 	MinSnapshot int64
 	// Snapshot, if not 0, is the only acceptable one.
 	Snapshot int64
-	// Scan returns the slices of Plan.WithGrid(job.Grid).
-	Scan func(ctx context.Context, job Job) ([]queryresult.Slice, queryresult.Stats, error)
+	// OpenScanner is called once by each update, which closes the result.
+	OpenScanner func() Scanner
 	// ExpectFiles reports the files of a fill when it starts.
 	ExpectFiles func([]catalogclient.File)
 
@@ -69,7 +61,9 @@ type updateState struct {
 	lock         chan struct{}
 	cancelUpdate context.CancelFunc
 	// supersedeFirstScan is set while the window's first query holds the lock.
-	supersedeFirstScan func(start int64)
+	supersedeFirstScan func()
+	// firstStart is the start of that query, and firstRowCount the rows of its files.
+	firstStart, firstRowCount int64
 	// stepped is closed and replaced after each step of a fill.
 	stepped     chan struct{}
 	clientCount int
@@ -154,8 +148,8 @@ func (w *Window) addClient(start int64) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	w.window.clientCount++
-	if w.window.stopAbandonTimerLocked(); w.window.supersedeFirstScan != nil {
-		w.window.supersedeFirstScan(start)
+	if w.window.stopAbandonTimerLocked(); w.window.supersedeFirstScan != nil && start != w.window.firstStart {
+		w.window.supersedeFirstScan()
 	}
 }
 
@@ -187,7 +181,7 @@ func (w *Window) addWaiter(request Request) (*waiter, error) {
 }
 
 // removeClient lets a running update continue for abandonTimeout after the last client. It ends at once if an operator cancelled
-// that client, or if the tenant has as many such updates as it may run queries. waiting may be nil.
+// that client, if it was the window's only query, or if the tenant has as many such updates as it may run queries. waiting may be nil.
 func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
@@ -199,7 +193,7 @@ func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
 	if shared.clientCount--; shared.clientCount > 0 || shared.cancelUpdate == nil {
 		return
 	}
-	if !errors.Is(context.Cause(ctx), ctx.Err()) || t.abandonedCount >= t.tenant.Limits.QueryConcurrency {
+	if !errors.Is(context.Cause(ctx), ctx.Err()) || shared.firstQueryDone != nil || t.abandonedCount >= t.tenant.Limits.QueryConcurrency {
 		shared.cancelUpdate()
 		return
 	}
@@ -246,7 +240,7 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	defer s.recoverPanic(&err)
 	s.mutex.Lock()
 	u := &update{
-		Request: request, store: s, owner: shared.owner, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
+		Request: request, store: s, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
 		maxLeafBytes: s.getMaxLeafBytesLocked(shared), onFill: onFill,
 	}
 	isBypassed := time.Now().Before(shared.bypassUntil)
@@ -255,6 +249,8 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 		return nil, ErrUnavailable
 	}
 	defer func() { s.metrics.recordUpdate(u.getKind(), err) }()
+	u.scanner = u.OpenScanner()
+	defer u.scanner.Close()
 	// After its first slice, a window deserves an early checkpoint even if its fill took one step.
 	wasSeed := len(u.set.leaves) <= 1 && u.set.cutoff == nil
 	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.

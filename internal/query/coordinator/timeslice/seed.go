@@ -22,7 +22,7 @@ type Seed struct {
 	snapshot       int64
 	fileBounds     plan.TimeRange
 	oldestRevision int64
-	hasFiles       bool
+	rowCount       int64
 	hasLock        bool
 }
 
@@ -32,7 +32,7 @@ func (w *Window) NewSeed(p *plan.Plan, listing *catalogclient.Listing) *Seed {
 		return nil
 	}
 	return &Seed{
-		window: w, plan: p, snapshot: listing.Snapshot, hasFiles: len(listing.Files) > 0,
+		window: w, plan: p, snapshot: listing.Snapshot, rowCount: sumRowCounts(listing.Files),
 		fileBounds: getFileBounds(listing.Files).Intersect(p.TimeRange), oldestRevision: getOldestRevision(listing.Files),
 	}
 }
@@ -48,13 +48,14 @@ func (s *Seed) StartScan(ctx context.Context) (_ context.Context, endScan func(e
 	ctx, cancel := context.WithCancelCause(ctx) // It ends with its parent, since a later stage may still read the scan's groups.
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	lock := w.lock
+	if w.isPanel {
+		lock = nil
+	}
 	select {
-	case w.lock <- struct{}{}:
-		s.hasLock, w.supersedeFirstScan = true, func(start int64) {
-			if start != s.plan.TimeRange.Min {
-				cancel(ErrSnapshotPassed)
-			}
-		}
+	case lock <- struct{}{}:
+		w.firstStart, w.firstRowCount = s.plan.TimeRange.Min, s.rowCount
+		s.hasLock, w.supersedeFirstScan = true, func() { cancel(ErrSnapshotPassed) }
 	default:
 		cancel(ErrSnapshotPassed)
 	}
@@ -118,7 +119,7 @@ func (s *Seed) Save(ctx context.Context, thread *worker.Thread, executor *exec.E
 	if err != nil {
 		return err
 	}
-	if s.hasFiles {
+	if s.rowCount > 0 {
 		set.recordFields(present, s.fileBounds)
 	}
 	if len(leaf.Partial) > 0 && leaf.Bounds.Min <= leaf.Bounds.Max {

@@ -1,7 +1,7 @@
 // Package timeslice answers repeated queries from partial results for slices of event time, so that a refresh scans only the new events.
 //
-// A window is one plan of one tenant over a range that may slide. Its first query is an ordinary scan. Each later one runs an update,
-// which adds the writers' commits since the last to their slices, and scans the times that no slice covers. Windows live in the memory
+// A window is one plan of one tenant over a range that may slide. Its first query is an ordinary scan, unless it arrives with the other
+// panels of a dashboard. Each other query runs an update, which adds the writers' commits since the last to their slices, and scans the times that no slice covers. Windows live in the memory
 // of the tenant's coordinator, and in its checkpoints.
 //
 // Invariant: windows affect only cost. The partial results that a query gets hold exactly the events of one snapshot.
@@ -42,8 +42,6 @@ const (
 	clockTolerance = int64(time.Minute)
 	// bypassDuration is how long the queries of a window that was too large are ordinary scans.
 	bypassDuration = 10 * time.Minute
-	// maxFillSteps bounds the steps of one tenant's fills that scan at once.
-	maxFillSteps = 8
 	// maxDivisionCount bounds the divisions of one tenant that run or wait.
 	maxDivisionCount = 64
 	// A window is idle once it has not been used for idleAge, which exceeds a refresh interval of five minutes.
@@ -102,10 +100,9 @@ type Store struct {
 
 // tenantWindows holds the windows of one tenant incarnation.
 type tenantWindows struct {
-	tenant    tenant.Tenant
-	size      int64
-	plans     map[plan.CacheKey][]*window
-	fillSteps *semaphore.Weighted
+	tenant tenant.Tenant
+	size   int64
+	plans  map[plan.CacheKey][]*window
 	// byUse has each *window, least recently used first. waiters has each *waiter, oldest first.
 	byUse, waiters list.List
 	// abandonedCount is the number of running updates whose client has left.
@@ -121,8 +118,12 @@ type window struct {
 	// bounds is the range of the last query, which arrived at usedAt.
 	bounds plan.TimeRange
 	usedAt time.Time
-	// isRepeated is set by the second query.
-	isRepeated  bool
+	// isRepeated is set by the second query, or with isPanel if the first ran beside another of the same range.
+	isRepeated, isPanel bool
+	// firstQueryDone is closed when the first query ends. It is nil once there was another.
+	firstQueryDone <-chan struct{}
+	// mayBePanel is set if the first query could be a fill.
+	mayBePanel  bool
 	bypassUntil time.Time
 	set         *sliceSet
 	size        int64
@@ -163,7 +164,8 @@ func isSliceable(p *plan.Plan) bool {
 }
 
 // Open returns the window of p, or nil if p cannot have one. It first loads a checkpoint that another worker wrote for owner.
-func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan) *Window {
+// ctx ends with the query. mayBePanel allows the first query of a window to be a fill.
+func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, mayBePanel bool) *Window {
 	if s.capacity == 0 || !isSliceable(p) {
 		return nil
 	}
@@ -175,10 +177,15 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan) *Wi
 	if w == nil {
 		set := borrowSlices(t.plans[key], p, now)
 		w = s.addWindowLocked(t, key, p.TimeRange, now)
-		w.isRepeated = len(set.spans) > 0
+		w.isRepeated, w.firstQueryDone = len(set.spans) > 0, ctx.Done()
+		if w.mayBePanel = mayBePanel && p.Shape == plan.Groups && isLikelyToSlide(p.TimeRange, now); w.mayBePanel {
+			t.findPanelsLocked(w)
+		}
 		s.publishLocked(w, set)
 	} else {
-		w.isRepeated = true
+		if w.isRepeated = true; w.firstQueryDone != ctx.Done() {
+			w.firstQueryDone = nil
+		}
 		t.byUse.MoveToBack(w.element)
 	}
 	opened := &Window{IsRepeated: w.isRepeated, IsBypassed: now.Before(w.bypassUntil), store: s, window: w, hasMoved: p.TimeRange.Min > w.bounds.Min}
@@ -189,7 +196,7 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan) *Wi
 func (s *Store) getTenantLocked(owner tenant.Tenant) *tenantWindows {
 	t := s.tenants[owner.Ref()]
 	if t == nil {
-		t = &tenantWindows{plans: map[plan.CacheKey][]*window{}, fillSteps: semaphore.NewWeighted(maxFillSteps)}
+		t = &tenantWindows{plans: map[plan.CacheKey][]*window{}}
 		s.tenants[owner.Ref()] = t
 	}
 	t.tenant = owner

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
@@ -22,11 +20,10 @@ import (
 var firstStepRowCount int64 = 8 << 20
 
 const (
-	// While steps take less than minStepDuration, each has stepGrowth times as many rows as the last.
-	minStepDuration = time.Second
-	stepGrowth      = 4
-	// maxConcurrentScans bounds the scans of one step.
-	maxConcurrentScans = 4
+	// While steps take less than minStepDuration, each has stepGrowth times as many rows as the last. One that takes more than
+	// maxStepDuration halves the next, since the loss of the worker loses the running step.
+	minStepDuration, maxStepDuration = time.Second, 5 * time.Second
+	stepGrowth                       = 4
 )
 
 // errForeignSnapshot reports a set from a snapshot that the cluster has not reached, as from a copy of it that shares the bucket.
@@ -36,8 +33,8 @@ var errForeignSnapshot = errors.New("the slices are newer than the current snaps
 // can be published, and an update that ends early keeps its work.
 type update struct {
 	Request
-	store *Store
-	owner *tenantWindows
+	store   *Store
+	scanner Scanner
 	// set is not shared until a step ends.
 	set    *sliceSet
 	bounds plan.TimeRange
@@ -48,10 +45,12 @@ type update struct {
 	// onFill is called once the update turns out to be more than a refresh.
 	onFill func()
 
-	stepRowCount   int64
-	isFill         bool
-	hasRunStep     bool
-	ignoresCommits bool
+	stepRowCount int64
+	// scanDuration is that of the scans of the current step.
+	scanDuration       time.Duration
+	isFill, isDivision bool
+	hasRunStep         bool
+	ignoresCommits     bool
 	// resolution and listing are those of the last step.
 	resolution resolution
 	listing    catalogclient.Listing
@@ -63,7 +62,7 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(u.Tenant.Limits.QueryTimeout))
 	defer cancel()
 	for previous, start, scannedRowCount := u.set, time.Now(), u.stats.Scan.RowsScanned; ; {
-		u.set, u.stepRowCount = previous.clone(), max(u.stepRowCount, firstStepRowCount)
+		u.set, u.stepRowCount, u.scanDuration = previous.clone(), max(u.stepRowCount, firstStepRowCount), 0
 		if u.Plan.TimeOrder == plan.Unordered {
 			isComplete, err = u.advanceCells(ctx)
 		} else {
@@ -72,8 +71,10 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 		switch {
 		case err == nil:
 			// Row groups with a wide range are scanned by several steps. Counting them keeps the number of such steps logarithmic.
-			if u.stepRowCount = max(u.stepRowCount, u.stats.Scan.RowsScanned-scannedRowCount); time.Since(start) < minStepDuration {
+			if u.stepRowCount = max(u.stepRowCount, u.stats.Scan.RowsScanned-scannedRowCount); u.scanDuration < minStepDuration {
 				u.stepRowCount = min(u.stepRowCount, math.MaxInt64/stepGrowth) * stepGrowth
+			} else if u.scanDuration > maxStepDuration {
+				u.stepRowCount /= 2
 			}
 			u.set.updatedAt = start.UnixNano()
 			return isComplete, nil
@@ -125,8 +126,10 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 			}
 		}
 	}
-	u.noteStep(files, isComplete)
+	isEmpty := len(set.spans) == 0
+	u.noteStep(files, isComplete && !isEmpty)
 	jobs := u.planJobs(files, gapGrid)
+	jobs[len(jobs)-1].IsFirstStep = isEmpty && !u.isDivision
 	results, err := u.runJobs(ctx, jobs)
 	if err != nil {
 		return false, err
@@ -242,33 +245,25 @@ func (u *update) noteStep(files *snapshotFiles, isRefresh bool) {
 
 // runJobs returns the slices of each job.
 func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresult.Slice, err error) {
-	if u.isFill {
-		if err := u.owner.fillSteps.Acquire(ctx, 1); err != nil {
-			return nil, err
+	var scanned []Job
+	for _, job := range jobs {
+		if job.Epoch, job.IsRefresh = u.listing.History.Epoch, !u.isFill; len(job.Files) > 0 {
+			scanned = append(scanned, job)
 		}
-		defer u.owner.fillSteps.Release(1)
 	}
-	results, stats := make([][]queryresult.Slice, len(jobs)), make([]queryresult.Stats, len(jobs))
-	bounds := make([]plan.TimeRange, len(jobs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentScans)
-	for index, job := range jobs {
-		if len(job.Files) == 0 {
-			continue
-		}
-		job.IsRefresh, bounds[index] = !u.isFill, getFileBounds(job.Files).Intersect(job.Grid[0].Extend(job.Grid[len(job.Grid)-1].TimeRange))
-		group.Go(func() (err error) {
-			defer u.store.recoverPanic(&err)
-			results[index], stats[index], err = u.Scan(ctx, job)
-			return err
-		})
+	if results = make([][]queryresult.Slice, len(jobs)); len(scanned) == 0 {
+		return results, nil
 	}
-	if err := group.Wait(); err != nil {
+	outcomes, err := u.scanner.Scan(ctx, scanned)
+	if err != nil {
 		return nil, err
 	}
 	for index, job := range jobs {
-		if u.stats.Add(stats[index]); len(job.Files) > 0 {
-			u.set.recordFields(stats[index].PresentFields, bounds[index])
+		if len(job.Files) > 0 {
+			outcome := outcomes[0]
+			results[index], u.scanDuration, outcomes = outcome.Slices, max(u.scanDuration, outcome.Duration), outcomes[1:]
+			u.stats.Add(outcome.Stats)
+			u.set.recordFields(outcome.Stats.PresentFields, getFileBounds(job.Files).Intersect(job.Grid[0].Extend(job.Grid[len(job.Grid)-1].TimeRange)))
 		}
 	}
 	return results, nil

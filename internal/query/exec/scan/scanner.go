@@ -34,39 +34,67 @@ type Scanner struct {
 // FilterRowGroup opens the row group with the given index, and returns its rows that are within needed and satisfy the filter.
 // Both are valid until the arenas of w are released.
 func (s *Scanner) FilterRowGroup(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int, needed plan.TimeRange) (*RowGroup, []uint32) {
-	metadata := &footer.RowGroups[index]
-	s.Stats.RowGroupsScanned++
-	s.Stats.RowsScanned += int64(metadata.RowCount)
-	g := &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index}
-	g.indexes = pruner{Workspace: w, footer: footer, source: source}
-	f := &vector.Frame{Workspace: w, Input: g, Selection: vector.IdentityCodes[:metadata.RowCount]}
-	isCut := !needed.Contains(GetTimeRange(metadata))
-	isDivided := s.Plan.Grid.Divides(GetTimeRange(metadata))
-	g.isOneGroup = !isCut && !isDivided && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
-	filter := s.Plan.Filter
+	g := s.openRowGroup(ctx, w, footer, source, index)
+	var filter rowFilter
 	w.WaitWithoutScratch(func() {
-		if !s.DisableIndexes {
-			filter = g.simplifyFilter(filter)
-		}
-		filter = g.orderFilter(filter, isCut)
-		s.fetchFilterColumns(g, filter, isDivided)
+		filter = s.prepareFilter(g, needed)
+		g.fetchRanges(filter.ranges)
 	})
-	if isCut && len(s.Plan.Grid) > 0 {
-		if _, isAdmitted := getTimeFilter(source, index); isAdmitted {
-			source.(TimeFilterCache).PutTimeFilter(index, newTimeFilter(f))
+	selection := s.applyFilter(&filter)
+	s.Stats.RowsMatched += int64(len(selection))
+	return g, selection
+}
+
+// openRowGroup counts the row group with the given index as scanned.
+func (s *Scanner) openRowGroup(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int) *RowGroup {
+	s.Stats.RowGroupsScanned++
+	s.Stats.RowsScanned += int64(footer.RowGroups[index].RowCount)
+	return &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index, indexes: pruner{Workspace: w, footer: footer, source: source}}
+}
+
+// rowFilter is the filter of a plan in one row group.
+type rowFilter struct {
+	group      *RowGroup
+	needed     plan.TimeRange
+	predicates []*plan.Expression
+	// isCut is set if the row group has times outside needed, and isDivided if it has times in several cells.
+	isCut, isDivided bool
+	// ranges must be fetched before applyFilter.
+	ranges []segment.Range
+}
+
+// prepareFilter may read token filters. REQUIRES: called inside WaitWithoutScratch.
+func (s *Scanner) prepareFilter(g *RowGroup, needed plan.TimeRange) rowFilter {
+	bounds := GetTimeRange(g.getMetadata())
+	filter := rowFilter{group: g, needed: needed, predicates: s.Plan.Filter, isCut: !needed.Contains(bounds), isDivided: s.Plan.Grid.Divides(bounds)}
+	g.isOneGroup = !filter.isCut && !filter.isDivided && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
+	if !s.DisableIndexes {
+		filter.predicates = g.simplifyFilter(filter.predicates)
+	}
+	filter.predicates = g.orderFilter(filter.predicates, filter.isCut)
+	filter.ranges = s.listFilterColumns(g, filter.predicates, filter.isDivided)
+	return filter
+}
+
+// applyFilter returns the rows that are within filter.needed and satisfy its predicates.
+func (s *Scanner) applyFilter(filter *rowFilter) []uint32 {
+	g := filter.group
+	f := &vector.Frame{Workspace: g.Workspace, Input: g, Selection: vector.IdentityCodes[:g.getMetadata().RowCount]}
+	if filter.isCut && len(s.Plan.Grid) > 0 {
+		if _, isAdmitted := getTimeFilter(g.source, g.index); isAdmitted {
+			g.source.(TimeFilterCache).PutTimeFilter(g.index, newTimeFilter(f))
 		}
 	}
-	for _, predicate := range filter {
+	for _, predicate := range filter.predicates {
 		switch {
 		case len(f.Selection) == 0:
 		case predicate == eventTime:
-			filterByTime(f, needed)
+			filterByTime(f, filter.needed)
 		case s.DisableIndexes || !g.filterEncodedRows(f, predicate):
 			f.FilterRows(predicate)
 		}
 	}
-	s.Stats.RowsMatched += int64(len(f.Selection))
-	return g, f.Selection
+	return f.Selection
 }
 
 // orderFilter returns the conjuncts by the bytes that they read, so that a source's name narrows the selection before times or
@@ -87,8 +115,8 @@ func (g *RowGroup) orderFilter(filter []*plan.Expression, isCut bool) []*plan.Ex
 	return slices.SortedStableFunc(slices.Values(filter), func(a, b *plan.Expression) int { return cmp.Compare(costs[a], costs[b]) })
 }
 
-// fetchFilterColumns fetches what decides which rows are needed, and sets g.OutputRanges. isDivided adds _time to those.
-func (s *Scanner) fetchFilterColumns(g *RowGroup, filter []*plan.Expression, isDivided bool) {
+// listFilterColumns returns what decides which rows are needed, and sets g.OutputRanges. isDivided adds _time to those.
+func (s *Scanner) listFilterColumns(g *RowGroup, filter []*plan.Expression, isDivided bool) []segment.Range {
 	var first, rest []segment.Range
 	if isDivided {
 		rest = g.appendRanges(rest, eventTime)
@@ -128,7 +156,7 @@ func (s *Scanner) fetchFilterColumns(g *RowGroup, filter []*plan.Expression, isD
 	if g.OutputRanges = rest; s.ExpectsMatches || sumSizes(rest) <= maxEagerFetchSize {
 		first, g.OutputRanges = append(first, rest...), nil
 	}
-	g.fetchRanges(first)
+	return first
 }
 
 // filterByTime keeps the rows whose _time is in needed.

@@ -187,8 +187,11 @@ func (s *scratch) computeCapacity() int {
 }
 
 // ReleaseArenas ends the current frame.
-func (w *Workspace) ReleaseArenas() {
-	w.FrameArena.ReleaseTo(ArenaMark{})
+func (w *Workspace) ReleaseArenas() { w.ReleaseArenasTo(ArenaMark{}) }
+
+// ReleaseArenasTo is ReleaseArenas, but keeps what the frame arena had at mark.
+func (w *Workspace) ReleaseArenasTo(mark ArenaMark) {
+	w.FrameArena.ReleaseTo(mark)
 	w.StepArena.ReleaseTo(ArenaMark{})
 	clear(w.Fields)
 	// The reversal gives each column of the next row group the buffer that has its size.

@@ -1,0 +1,38 @@
+package timeslice
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+)
+
+// Job is a scan of Files over the times of Grid.
+type Job struct {
+	Grid  plan.Grid
+	Files []catalogclient.File
+	// Epoch is that of the listing of Files.
+	Epoch int64
+	// IsRefresh is false for a step of a fill.
+	IsRefresh bool
+	// IsFirstStep is set if the window has no slices yet.
+	IsFirstStep bool
+}
+
+// JobResult is the outcome of a Job.
+type JobResult struct {
+	// Slices are those of Request.Plan.WithGrid(Job.Grid). A cell may have several.
+	Slices []queryresult.Slice
+	Stats  queryresult.Stats
+	// Duration is equal for jobs that shared a scan.
+	Duration time.Duration
+}
+
+// Scanner runs the jobs of one update. Others may wait for its next call of Scan, to share their reads with it.
+type Scanner interface {
+	// Scan returns a result for each of jobs, which is not empty.
+	Scan(ctx context.Context, jobs []Job) ([]JobResult, error)
+	Close()
+}
