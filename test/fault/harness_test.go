@@ -182,7 +182,7 @@ func (h *harness) sendUntilAcknowledged(request *bench.ScriptedRequest, gateway 
 	h.waitUntil(gateway+" acknowledges a request", func(ctx context.Context) error { return request.Send(ctx, h.GetNode(gateway).URL) })
 }
 
-// checkPromises fails the test unless the cluster recovers, queries and stored files match the record, and no object is
+// checkPromises fails the test unless the cluster recovers, queries, usage and stored files match the record, and no object is
 // missing, corrupt or leaked.
 func (h *harness) checkPromises() {
 	h.t.Helper()
@@ -191,6 +191,7 @@ func (h *harness) checkPromises() {
 	assert.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
 	assert.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
 	h.assertNoViolations("query results", h.driver.ListViolations())
+	h.checkUsage()
 	if !storedfiles.HasDuckDB(h.t) {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
 	} else {
