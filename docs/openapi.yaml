@@ -322,6 +322,17 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/usage/history:
+    get:
+      operationId: listOwnUsage
+      summary: "List the billable usage of the key's tenant by table and hour. Any scope will do."
+      tags: [query]
+      parameters: [{$ref: "#/components/parameters/UsageTenant"}, {$ref: "#/components/parameters/UsageStart"}, {$ref: "#/components/parameters/UsageEnd"}, {$ref: "#/components/parameters/UsageStep"}, {$ref: "#/components/parameters/UsageFormat"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/UsageHistory"}}, text/csv: {schema: {type: string}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/dashboards:
     get:
       operationId: listDashboards
@@ -570,6 +581,38 @@ paths:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TenantStatus"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/suspension:
+    put:
+      operationId: suspendTenant
+      summary: "Refuse a tenant's ingest and queries, and keep its data."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: resumeTenant
+      summary: "End a tenant's suspension."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/usage:
+    get:
+      operationId: listUsage
+      summary: "List the billable usage of all tenants, also deleted ones, by table and hour."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/UsageTenant"}, {$ref: "#/components/parameters/UsageStart"}, {$ref: "#/components/parameters/UsageEnd"}, {$ref: "#/components/parameters/UsageStep"}, {$ref: "#/components/parameters/UsageFormat"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/UsageHistory"}}, text/csv: {schema: {type: string}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /admin/v1/compact:
     post:
       operationId: compact
@@ -647,6 +690,11 @@ components:
     TenantID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}
     Incarnation: {name: incarnation, in: query, schema: {type: integer}, description: Treat a tenant with a greater incarnation as missing.}
     MissingOK: {name: missing_ok, in: query, schema: {type: boolean}, description: Succeed if the resource does not exist.}
+    UsageTenant: {name: tenant, in: query, schema: {type: string}, description: One tenant ID.}
+    UsageStart: {name: start, in: query, schema: {type: string}, description: "A time in RFC 3339, a UTC day or a month. The hour that contains it is the first."}
+    UsageEnd: {name: end, in: query, schema: {type: string}, description: "In the forms of start. The last hour starts before it."}
+    UsageStep: {name: step, in: query, schema: {type: string, enum: [hour, day, month], default: hour}}
+    UsageFormat: {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key
@@ -998,6 +1046,7 @@ components:
         id: {type: string}
         incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
+        suspended: {type: boolean}
         limits: {$ref: "#/components/schemas/Limits"}
         replaced_retention:
           type: object
@@ -1087,11 +1136,33 @@ components:
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
         accepted_uid: {type: string, description: 'The UID under the other secret, during a rotation of the cluster secret.'}
         scopes: {type: array, items: {type: string}, description: The scopes of the key.}
+    UsageHistory:
+      type: object
+      required: [rows]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [tenant, incarnation, table, hour, events, ingested_bytes, stored_bytes, stored_byte_hours, queries, read_bytes, cpu_seconds]
+            properties:
+              tenant: {type: string}
+              incarnation: {type: integer, format: int64}
+              table: {type: string, description: Empty for queries that read no table.}
+              hour: {type: string, format: date-time, description: The start of the step.}
+              events: {type: integer, format: int64, description: Each stored event counts exactly once.}
+              ingested_bytes: {type: integer, format: int64}
+              stored_bytes: {type: integer, format: int64, description: "The size of the files at the end of the hour. For a longer step, the maximum."}
+              stored_byte_hours: {type: integer, format: int64}
+              queries: {type: integer, format: int64}
+              read_bytes: {type: integer, format: int64}
+              cpu_seconds: {type: number}
     TenantStatus:
       type: object
       required: [id, limits, usage, shard, lag_bytes]
       properties:
         unreachable_gateways: {type: array, items: {type: string}, description: The gateways that are missing from usage.}
+        suspended: {type: boolean}
         id: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
         usage:

@@ -60,6 +60,13 @@ func testUsage(t *testing.T, cluster *devclustertest.Cluster) {
 		s.loadRoute("usage")
 		s.waitUntil(formatSelection(".tile .stat-value") + `.map(e => e.textContent).join() === '0/s,0 B/s,1,0'`)
 	})
+	s.runCase("billable usage", func(t *testing.T) {
+		require.NoError(t, cluster.Admin.Compact(t.Context()))
+		s.clickText("button", "Load usage")
+		s.waitForText(".usage-history td", "logs")
+		require.Equal(t, []string{"logs", "1"}, s.getTexts(".usage-history td")[:2])
+		s.saveScreenshot("usage")
+	})
 	s.runCase("raised quota", func(t *testing.T) {
 		setQuota := func(eventCount int) {
 			_, err := cluster.Admin.PutTenant(t.Context(), "usage", fields{"ingest_events_per_second": eventCount, "ingest_burst_events": eventCount})

@@ -103,6 +103,10 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	for _, path := range []string{"/healthz", "/readyz", "/ready", "/admin/v1/tenants", "/admin/v1/status", tenantPath, tenantPath + "/keys", tenantPath + "/usage", tenantPath + "/files?table=spans"} {
 		c.call(200, admin, "GET "+path, "")
 	}
+	require.NotEmpty(t, c.call(200, admin, "GET /admin/v1/usage?tenant=openapi&step=day", "")["rows"])
+	c.call(200, admin, "PUT "+tenantPath+"/suspension", "")
+	c.call(200, key, "GET /v1/usage", "")
+	c.call(200, admin, "DELETE "+tenantPath+"/suspension", "")
 	c.checkOperatorOperations(d, key)
 	d.startNodes("compactor-9")
 	c.call(200, admin, "PUT /admin/v1/nodes/compactor-9/drain", "")
@@ -161,6 +165,7 @@ func (c *apiChecker) checkDataOperations(key string) {
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/tail", `{"cursor": "`+position["cursor"].(string)+`"}`)["events"])
 	c.call(200, key, "POST /v1/export", `{"search": "a", "newest_first": true, "limit": 2}`)
 	c.call(200, key, "GET /v1/usage", "")
+	c.call(200, key, "GET /v1/usage/history?start=2027-01&format=csv", "")
 	c.call(200, key, "GET /v1/identity", "")
 	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10,
 		"panels": [{"title": "All", "sql": "SELECT count(*) FROM logs", "type": "stat", "unit": "ms", "width": 1}]}`)

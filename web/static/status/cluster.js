@@ -2,8 +2,10 @@
 /** @import { MountPage } from '../lib/route.js' */
 /** @import { TenantStatus } from './common.js' */
 import { createCaveatNotice, maxLagSeconds } from '../components/caveats.js';
+import { getErrorMessage } from '../components/notice.js';
 import { createTable } from '../components/table.js';
-import { createElement, setChildren, setMeter } from '../lib/dom.js';
+import { requestJson } from '../lib/api.js';
+import { createButton, createElement, setChildren, setMeter, showToast } from '../lib/dom.js';
 import { formatBytes, formatCount, formatDuration, formatMeasurement, formatQuantity, formatValue } from '../lib/format.js';
 import {
   countThrottles,
@@ -16,6 +18,7 @@ import {
   formatShard,
   getQuotaFraction,
 } from './common.js';
+import { createUsageHistoryCard } from './usage-history.js';
 
 /** @typedef {{name: string, role: string, url: string, live: boolean, draining: boolean, ready: boolean, reason?: string}} ClusterNode */
 /** @typedef {{name: string, role: string, state: 'ready' | 'not ready' | 'down' | 'stopped', isDraining: boolean, detail: string}} NodeRow */
@@ -59,6 +62,17 @@ function defineLagColumn(title, getLag, formatLag) {
   };
 }
 
+/** @param {TenantRow} tenant */
+async function toggleSuspension({ id, suspended }) {
+  if (!suspended && !confirm(`Refuse the ingest and the queries of tenant "${id}"?`)) return;
+  try {
+    await requestJson(suspended ? 'DELETE' : 'PUT', `admin/v1/tenants/${id}/suspension`);
+    showToast(`${suspended ? 'Resumed' : 'Suspended'} tenant ${id}`);
+  } catch (error) {
+    showToast(getErrorMessage(error));
+  }
+}
+
 /** @type {Column<TenantRow>[]} */
 const tenantColumns = [
   { title: 'Tenant', getValue: ({ id }) => id },
@@ -88,6 +102,11 @@ const tenantColumns = [
     },
   },
   { title: 'Shard', getValue: formatShard },
+  {
+    title: 'Suspension',
+    getValue: ({ suspended }) => Boolean(suspended),
+    renderCell: (tenant) => createButton(tenant.suspended ? 'Resume' : 'Suspend', () => toggleSuspension(tenant)),
+  },
 ];
 
 /** @type {Column<Partition>[]} */
@@ -285,6 +304,7 @@ export function mountCluster(container, _route, signal) {
         problems,
         createCard('Nodes', nodes),
         createCard('Tenants', tenantTable.element, tenantInput),
+        createUsageHistoryCard(true, signal),
         createCard('Partitions', partitionTable.element),
       ],
       showStatus,

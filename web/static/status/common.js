@@ -14,7 +14,7 @@ import { formatTime } from '../lib/time.js';
  *   deduplication?: {none: number, request: number, events: number}, omitted_event_keys?: number}} Usage */
 /** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number} & Record<string, number | string | boolean>} Limits */
 /** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null},
- *   unreachable_gateways?: string[]}} TenantStatus */
+ *   unreachable_gateways?: string[], suspended?: boolean}} TenantStatus */
 
 export const pollIntervalMs = 2000;
 // A gateway waits a second for each of several rounds of calls to other nodes.

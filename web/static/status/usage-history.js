@@ -115,5 +115,9 @@ export function createUsageHistoryCard(isForAllTenants, signal) {
   monthSelect.addEventListener('change', loadMonth);
   if (!isForAllTenants) loadMonth();
   const controls = [monthSelect, createButton('Load usage', loadMonth), createButton('Download CSV', downloadMonth)];
-  return createCard('Billable usage', createElement('div', 'usage-history', notice, content), createElement('div', 'row', ...controls));
+  return createCard(
+    'Billable usage',
+    createElement('div', 'usage-history', notice, content),
+    createElement('div', 'row', ...controls),
+  );
 }

@@ -17,6 +17,7 @@ import {
   formatShard,
   pollIntervalMs,
 } from './common.js';
+import { createUsageHistoryCard } from './usage-history.js';
 
 const historyMs = 300_000;
 
@@ -111,7 +112,11 @@ export function mountUsage(container, _route, signal) {
       stepMs: pollIntervalMs,
       unit: '/s',
     });
-    setChildren(notice, [createMissingGatewayNotice(tenant.unreachable_gateways), ...createDeduplicationNotices(usage)]);
+    setChildren(notice, [
+      tenant.suspended && createElement('div', 'notice error', 'This tenant is suspended: its ingest and queries are refused.'),
+      createMissingGatewayNotice(tenant.unreachable_gateways),
+      ...createDeduplicationNotices(usage),
+    ]);
     setChildren(tiles, createTiles(tenant, trackThrottles(tenant)));
     shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
     limitTable.setRows(Object.entries(tenant.limits));
@@ -148,6 +153,7 @@ export function mountUsage(container, _route, signal) {
         notice,
         tiles,
         createCard('Admitted events since this page opened', chart.element),
+        createUsageHistoryCard(false, signal),
         createElement(
           'div',
           'two-columns',
