@@ -42,7 +42,7 @@ func (s *Store) ListInParallel(ctx context.Context, location, prefix string, res
 
 // listInParallel divides a listing only if the first job does not complete it, so a small bucket costs one request.
 func (s *Store) listInParallel(ctx context.Context, job Job, resumeTimeout time.Duration, visit func(Info) error) error {
-	if !s.IsExternal(job.Location) { // Each page makes an object-store node read the whole directory, and a cluster has many such nodes.
+	if !s.IsExternal(job.Location) { // Each part would make an object-store node read the whole directory, and a cluster has many such nodes.
 		return s.listSequentially(ctx, job, resumeTimeout, visit)
 	}
 	var lastName string

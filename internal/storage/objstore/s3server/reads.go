@@ -43,7 +43,7 @@ type splitStorage struct {
 	prefetches, directReads, writes *fairqueue.Scheduler
 }
 
-func newSplitStorage(storage, reader *posix.Posix) splitStorage {
+func newSplitStorage(storage backend.Backend, reader *posix.Posix) splitStorage {
 	newScheduler := func(slotCount int) *fairqueue.Scheduler {
 		if failpoint.IsSet("disable/disk-scheduling") {
 			slotCount = maxConnections

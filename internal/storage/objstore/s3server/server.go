@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 			close(isListening)
 		}),
 	}
-	limited, err := newPayloadLimiter(newSplitStorage(storage, reader), marker.bucketDirectory, config.readDiskSpace)
+	limited, err := newPayloadLimiter(newSplitStorage(newSnapshotLister(storage), reader), marker.bucketDirectory, config.readDiskSpace)
 	if err != nil {
 		return fmt.Errorf("list the payloads in %s: %w", config.Directory, err)
 	}
