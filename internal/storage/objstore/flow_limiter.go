@@ -23,6 +23,9 @@ const (
 	minFlowRate      = 10
 	flowRateIncrease = 10
 	flowRateGrowth   = 0.1
+	// That step grows by its first size in each accelerationPeriod after a decrease. One sample can cut a flow far below its share,
+	// and a scan waits for its slowest worker.
+	accelerationPeriod = 250 * time.Millisecond
 	// decreaseInterval is the least time between two decreases of a flow's rate. Until then, refusals are due to earlier requests' retries.
 	decreaseInterval = 200 * time.Millisecond
 	// flowBurstSize is the number of requests that a flow which was idle may send at once.
@@ -90,8 +93,8 @@ func (l *flowLimiter) observe(err error) {
 		case state.bucket == nil || state.bucket.Tokens() >= flowBurstSize:
 			delete(l.flows, flow)
 		case !isOverloaded:
-			limit := float64(state.bucket.Limit())
-			state.bucket.SetLimit(rate.Limit(limit + (flowRateIncrease*flow.Weight+flowRateGrowth*limit)*elapsed.Seconds()))
+			limit, acceleration := float64(state.bucket.Limit()), 1+float64(time.Since(state.lastDecrease))/float64(accelerationPeriod)
+			state.bucket.SetLimit(rate.Limit(limit + (flowRateIncrease*flow.Weight+flowRateGrowth*limit)*acceleration*elapsed.Seconds()))
 		}
 		state.startedCount = 0
 	}

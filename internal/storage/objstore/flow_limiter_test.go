@@ -103,3 +103,35 @@ func TestOccasionalRefusalsDoNotSlowAScan(t *testing.T) {
 		require.Greater(t, scanRate, 5000.0)
 	})
 }
+
+// simulateLoneScan returns the time in which each of workerCount workers makes its part of readCount reads, 192 at once.
+func simulateLoneScan(t *testing.T, seed uint64, workerCount, readCount int) time.Duration {
+	backend := &throttlingBackend{limiter: rate.NewLimiter(5500, 1375), random: rand.New(rand.NewPCG(seed, 1))}
+	var group sync.WaitGroup
+	start := time.Now()
+	for range workerCount {
+		worker, startedCount := NewStore([]Endpoint{{Location: "s3", Backend: backend}}, 1), new(atomic.Int64)
+		for range 192 {
+			group.Go(func() {
+				for startedCount.Add(1) <= int64(readCount/workerCount) {
+					store, _ := worker.WaitForReadShare(t.Context(), Flow{Name: "scan", Weight: 1})
+					_, _ = store.ReadRange(t.Context(), Object{Name: "packs/a"}, 0, 16)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return time.Since(start)
+}
+
+// The first burst of some workers meets a store that the others have exhausted. Their limits must recover once the others have finished.
+func TestScanOnManyWorkersUsesTheRequestRate(t *testing.T) {
+	t.Parallel()
+	for _, workerCount := range []int{4, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			duration := simulateLoneScan(t, 1, workerCount, 11_000)
+			t.Logf("%d workers: %v", workerCount, duration)
+			require.Less(t, duration, 5*time.Second, "the store needs 2 s")
+		})
+	}
+}
