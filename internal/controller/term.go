@@ -21,6 +21,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/querycost"
 )
 
@@ -102,9 +103,11 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		Objects: c.Objects, Views: c.Views, Compactors: c.Compactors, RepairBytesPerSecond: c.RepairMiBPerSecond << 20,
 		JobCounts: c.metrics.storageJobs, Logger: c.Logger,
 	})
+	sealedObjects := manifest.NewObjectLoader(c.Entries, c.Objects)
+	go tuning.ExcludeFromHeapGrowth(lifetime, sealedObjects.GetMemorySize)
 	storage := maintenance.Dependencies{
 		Store: store, Entries: c.Entries, Views: c.Views,
-		References: sealing.References{Loader: manifest.NewObjectLoader(c.Entries, c.Objects), Rewriter: rewriter},
+		References: sealing.References{Loader: sealedObjects, Rewriter: rewriter},
 		Objects:    c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog,
 		Health: t.health, Metrics: c.metrics.maintenance, Logger: c.Logger,
 	}

@@ -144,3 +144,24 @@ func TestObjectSetsMatchTheirSnapshots(t *testing.T) {
 		}
 	})
 }
+
+func TestLoaderAllocatesItsObjectsOnce(t *testing.T) {
+	const manifestCount, packCount = 40, 256
+	store, _ := objstoretest.NewStore(1)
+	index := fakeIndex{}
+	for first := range int64(manifestCount) {
+		var entries []packmeta.Entry
+		for number := range int64(packCount) {
+			entries = append(entries, newEntry(1+first*packCount+number, "x"))
+		}
+		manifest, data, err := Encode(packmeta.NewObjectName(int64(1)), entries)
+		require.NoError(t, err)
+		manifest.Locations, err = store.Put(t.Context(), manifest.Object, data)
+		require.NoError(t, err)
+		index[manifest.Object] = manifest
+	}
+	loader := NewObjectLoader(index, store)
+	_, err := loader.LoadObjects(t.Context())
+	require.NoError(t, err)
+	require.InEpsilon(t, manifestCount*packCount*48, loader.GetMemorySize(), 0.02)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
@@ -17,11 +18,13 @@ type ObjectLoader struct {
 	// semaphore serializes loads. Unlike a mutex, it can be abandoned when a context ends.
 	semaphore chan struct{}
 
-	mutex sync.Mutex // guards the fields below while a load reads manifests
+	mutex sync.Mutex // guards the fields below while a load reads manifests, and all writes of unsorted and runs
 	// numbers identifies the manifests whose objects are in runs or unsorted. No number is used twice.
 	numbers    map[string]uint32
 	nextNumber uint32
-	unsorted   [][]sealedObject
+	// unsorted is allocated once for the expectedCount objects of the manifests that a load reads. Growing it would double the memory.
+	unsorted      []sealedObject
+	expectedCount int
 	// runs are immutable, because object sets share them. Each has over twice the length of the next.
 	runs            [][]sealedObject
 	locationLists   [][]string
@@ -43,8 +46,12 @@ func (l *ObjectLoader) LoadObjects(ctx context.Context) (*ObjectSet, error) {
 		return nil, ctx.Err()
 	}
 	entries, failures, err := ReadSnapshot(ctx, l.index, l.store, func(object string) bool {
-		_, isKnown := l.numbers[object]
-		return isKnown
+		if _, isKnown := l.numbers[object]; isKnown {
+			return true
+		} else if manifest, exists := l.index.GetEntry(object); exists {
+			l.expectedCount += manifest.Manifest.PackCount
+		}
+		return false
 	}, l.addManifest)
 	if err != nil {
 		return nil, err
@@ -71,7 +78,8 @@ func (l *ObjectLoader) addManifest(object string, entries []packmeta.Entry) {
 	for index, entry := range entries {
 		objects[index].manifest, objects[index].locations = l.nextNumber, l.internLocationsLocked(entry.Locations)
 	}
-	l.numbers[object], l.nextNumber, l.unsorted = l.nextNumber, l.nextNumber+1, append(l.unsorted, objects)
+	l.unsorted, l.expectedCount = append(slices.Grow(l.unsorted, l.expectedCount), objects...), 0
+	l.numbers[object], l.nextNumber = l.nextNumber, l.nextNumber+1
 }
 
 func (l *ObjectLoader) internLocationsLocked(locations []string) uint32 {
@@ -87,8 +95,10 @@ func (l *ObjectLoader) internLocationsLocked(locations []string) uint32 {
 // updateRuns adds the unsorted objects as a run, and merges runs as a binary counter carries. It merges all of them once over half
 // of their elements belong to replaced manifests. objectCount is the number of the others.
 func (l *ObjectLoader) updateRuns(manifests map[uint32]string, objectCount int) {
-	run := slices.Concat(l.unsorted...)
-	l.unsorted = nil
+	run := l.unsorted
+	if len(run) < cap(run)/2 { // Most manifests were unreadable.
+		run = slices.Clone(run)
+	}
 	slices.SortFunc(run, func(a, b sealedObject) int { return a.id.compare(b.id) })
 	runs, storedCount := slices.Clone(l.runs), len(run)
 	for _, older := range runs {
@@ -100,7 +110,20 @@ func (l *ObjectLoader) updateRuns(manifests map[uint32]string, objectCount int) 
 	if len(run) > 0 {
 		runs = append(runs, run)
 	}
-	l.runs = slices.Clone(runs) // The array of runs would keep the merged ones in memory.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.runs, l.unsorted, l.expectedCount = slices.Clone(runs), nil, 0 // The array of runs would keep the merged ones in memory.
+}
+
+// GetMemorySize returns the bytes that the sealed objects take. They hold no pointer.
+func (l *ObjectLoader) GetMemorySize() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := cap(l.unsorted)
+	for _, run := range l.runs {
+		count += cap(run)
+	}
+	return int64(count) * int64(unsafe.Sizeof(sealedObject{}))
 }
 
 // mergeRuns omits the objects whose manifest is not in manifests.

@@ -37,6 +37,9 @@ func adjustGCPercent(ctx context.Context, interval time.Duration, getBufferBytes
 	for current := defaultGCPercent; ; {
 		select {
 		case <-ctx.Done():
+			if current != defaultGCPercent {
+				debug.SetGCPercent(defaultGCPercent)
+			}
 			return
 		case <-ticker.C:
 		}
