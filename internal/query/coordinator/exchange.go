@@ -73,7 +73,7 @@ func (e *execution) newExchange() *exchange {
 		return nil
 	}
 	key := worker.ExchangeKey{Tenant: e.request.Tenant.Ref(), ID: rand.Text()}
-	return &exchange{execution: e, limits: &e.coordinator.dependencies.MergeLimits, leases: &outputLeases{coordinator: e.coordinator, key: key}}
+	return &exchange{execution: e, limits: &e.coordinator.dependencies.MergeLimits, leases: newOutputLeases(e.coordinator, key)}
 }
 
 // close drops all outputs.

@@ -250,3 +250,37 @@ func TestJoinPastTheRowLimitIgnoresTheOrderOfItsInput(t *testing.T) {
 		requireErrorCode(t, err, apierror.Invalid, rpc.CodeResultTooLarge)
 	}
 }
+
+// freezingPeers freezes the first holder from which a merge task fetches.
+type freezingPeers struct {
+	coordinator.Peers
+	freezeHolder func(name string)
+}
+
+func (p freezingPeers) FetchOutputs(ctx context.Context, node routing.Node, request *worker.FetchRequest) (*worker.Result, error) {
+	p.freezeHolder(node.Name)
+	return p.Peers.FetchOutputs(ctx, node, request)
+}
+
+func TestShortQueryDoesNotWaitForTheLeaseOfAFrozenHolder(t *testing.T) {
+	storage := createTraceStorage(t, 8, 4500)
+	runInSimulatedTime(t, func(t *testing.T) {
+		var cluster *coordinatortest.Cluster
+		var freeze sync.Once
+		var frozenAt time.Time
+		cluster = coordinatortest.NewCluster(storage, 3, defaultConfig, partitionEverything, func(dependencies *coordinator.Dependencies) {
+			dependencies.Peers = freezingPeers{dependencies.Peers, func(name string) {
+				if name != cluster.Router.SelectShard(owner.Ref(), 1)[0].Name {
+					freeze.Do(func() {
+						frozenAt = time.Now()
+						cluster.SetFault(name, coordinatortest.Freeze)
+					})
+				}
+			}}
+		})
+		request := newRequest("SELECT count(*), sum(n) FROM (SELECT span_id, count(*) AS n FROM logs GROUP BY 1)")
+		request.NoCache = true
+		require.JSONEq(t, "[[36000,36000]]", string(runQuery(t, cluster, request).Result.Rows))
+		require.Less(t, time.Since(frozenAt), 2500*time.Millisecond)
+	})
+}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -91,8 +92,11 @@ func (r *mergeRound) runTasks(ctx context.Context, tasks []mergeTask, consume fu
 	e := r.execution
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, input := range r.inputs {
+		defer input.exchange.leases.cancelOnLoss(cancel)()
+	}
 	outcomes, totalBytes := make(chan *mergeOutcome, len(tasks)), r.sumSizes(allPartitions)
 	window, usedBytes := (e.query.GetMemoryLimit()-totalBytes/int64(e.healthyCount))/2, make([]int64, e.healthyCount)
 	var isSequential bool
@@ -122,6 +126,8 @@ func (r *mergeRound) runTasks(ctx context.Context, tasks []mergeTask, consume fu
 			e.abandonOutcome(ctx, &outcome.taskOutcome)
 			tasks, isSequential = append(tasks, outcome.task), true
 			continue
+		} else if lost, isLost := errors.AsType[*lostWorkerError](context.Cause(ctx)); isLost && outcome.err != nil {
+			return lost
 		} else if outcome.err != nil {
 			return outcome.err
 		}

@@ -2,18 +2,23 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
 const (
-	renewalInterval = worker.OutputLease / 6
-	// releaseTimeout bounds the wait for a worker to free outputs, which it does at the latest when their lease expires.
-	releaseTimeout = 250 * time.Millisecond
+	renewalInterval = 250 * time.Millisecond
+	// A holder that does not answer is waited for as long as starting again would take, which is the age of the exchange, but
+	// from minHolderTimeout to worker.OutputLease.
+	minHolderTimeout = time.Second
+	// These bound the wait for a worker to free outputs, during an exchange and at its end. It does so at the latest when their lease expires.
+	releaseTimeout, endTimeout = 2 * time.Second, 250 * time.Millisecond
 )
 
 // lostWorkerError ends an execution whose outputs on a worker are gone or out of reach.
@@ -29,14 +34,19 @@ func (e *lostWorkerError) Unwrap() error {
 type outputLeases struct {
 	coordinator *Coordinator
 	key         worker.ExchangeKey
-
-	mutex   sync.Mutex // guards the fields below
-	holders map[string]bool
-	// lostName is that of a holder whose lease has expired.
-	lostName string
-	// stopRenewals is nil until there is a holder.
-	stopRenewals context.CancelFunc
+	start       time.Time
+	// renewalCtx ends with the exchange or, with a lostWorkerError as its cause, once a holder is lost.
 	renewalCtx   context.Context
+	stopRenewals context.CancelCauseFunc
+
+	mutex   sync.Mutex // guards holders
+	holders map[string]bool
+}
+
+func newOutputLeases(coordinator *Coordinator, key worker.ExchangeKey) *outputLeases {
+	l := &outputLeases{coordinator: coordinator, key: key, start: time.Now()}
+	l.renewalCtx, l.stopRenewals = context.WithCancelCause(context.Background())
+	return l
 }
 
 // addHolder starts the renewals on holder. REQUIRES: end has not been called.
@@ -45,30 +55,24 @@ func (l *outputLeases) addHolder(holder routing.Node) {
 	defer l.mutex.Unlock()
 	if l.holders == nil {
 		l.holders = map[string]bool{}
-		l.renewalCtx, l.stopRenewals = context.WithCancel(context.Background())
 	}
 	if !l.holders[holder.Name] {
 		l.holders[holder.Name] = true
-		go l.renewUntilLost(l.renewalCtx, holder)
+		go l.renewUntilLost(holder)
 	}
 }
 
-func (l *outputLeases) renewUntilLost(ctx context.Context, holder routing.Node) {
-	for renewedAt := time.Now(); time.Since(renewedAt) < worker.OutputLease; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(renewalInterval):
-		}
-		if response, err := l.sendRenewal(ctx, holder, worker.RenewRequest{}, 2*renewalInterval); err == nil && !response.Exists {
-			break
-		} else if err == nil {
-			renewedAt = time.Now()
+// renewUntilLost needs two failed renewals in a row, since a pause of this node can fail one.
+func (l *outputLeases) renewUntilLost(holder routing.Node) {
+	for renewedAt, failureCount := time.Now(), 0; retry.Sleep(l.renewalCtx, renewalInterval); {
+		timeout := min(max(renewedAt.Sub(l.start), minHolderTimeout), worker.OutputLease)
+		response, err := l.sendRenewal(l.renewalCtx, holder, worker.RenewRequest{}, timeout/2)
+		if err == nil && response.Exists {
+			renewedAt, failureCount = time.Now(), 0
+		} else if failureCount++; err == nil || failureCount >= 2 && time.Since(renewedAt) >= timeout {
+			l.stopRenewals(&lostWorkerError{holder.Name})
 		}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lostName = holder.Name
 }
 
 func (l *outputLeases) sendRenewal(ctx context.Context, holder routing.Node, request worker.RenewRequest, timeout time.Duration) (*worker.RenewResponse, error) {
@@ -83,12 +87,19 @@ func (l *outputLeases) sendRenewal(ctx context.Context, holder routing.Node, req
 
 // checkHolders returns an error if outputs are known to be lost. That saves the rest of a scan; the merge would find out too.
 func (l *outputLeases) checkHolders() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.lostName != "" {
-		return &lostWorkerError{l.lostName}
+	if lost, isLost := errors.AsType[*lostWorkerError](context.Cause(l.renewalCtx)); isLost {
+		return lost
 	}
 	return nil
+}
+
+// cancelOnLoss calls cancel with the error of checkHolders once there is one, until stop is called.
+func (l *outputLeases) cancelOnLoss(cancel context.CancelCauseFunc) (stop func() bool) {
+	return context.AfterFunc(l.renewalCtx, func() {
+		if err := l.checkHolders(); err != nil {
+			cancel(err)
+		}
+	})
 }
 
 // releaseOutputs frees outputs. Those that a failed call leaves are freed by end.
@@ -100,7 +111,7 @@ func (l *outputLeases) releaseOutputs(ctx context.Context, outputs []heldOutput)
 	var calls sync.WaitGroup
 	for name, holder := range holders {
 		calls.Go(func() {
-			_, _ = l.sendRenewal(ctx, holder, worker.RenewRequest{ReleasedIDs: ids[name]}, 2*renewalInterval)
+			_, _ = l.sendRenewal(ctx, holder, worker.RenewRequest{ReleasedIDs: ids[name]}, releaseTimeout)
 		})
 	}
 	calls.Wait()
@@ -115,11 +126,11 @@ func (l *outputLeases) end(shard []routing.Node) {
 	if !hasHolders {
 		return
 	}
-	l.stopRenewals()
+	l.stopRenewals(nil)
 	var calls sync.WaitGroup
 	for _, node := range shard {
 		calls.Go(func() {
-			_, _ = l.sendRenewal(context.Background(), node, worker.RenewRequest{IsEnded: true}, releaseTimeout)
+			_, _ = l.sendRenewal(context.Background(), node, worker.RenewRequest{IsEnded: true}, endTimeout)
 		})
 	}
 	calls.Wait()
