@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // QueryTimes says where the time of a query went, in milliseconds.
@@ -49,6 +51,8 @@ type QueryStatus struct {
 	ElapsedMS float64   `json:"elapsed_ms"`
 	QueryTimes
 	Progress QueryProgress `json:"progress"`
+	// KeyTables is empty unless the key that sent the query is limited to these tables.
+	KeyTables tenant.TableSet `json:"key_tables,omitempty"`
 	// Error is set if State is QueryFailed.
 	Error *ErrorDetail `json:"error,omitempty"`
 }

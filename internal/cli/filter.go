@@ -11,12 +11,13 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // filterFlags select events by their content.
 type filterFlags struct {
 	Search []string `arg:"" optional:"" help:"Search terms, such as level:error timeout. Put -- before a negated term."`
-	Table  string   `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
+	Table  string   `env:"-" short:"t" default:"logs" help:"Table: logs, spans, events or one that is declared for the tenant."`
 	Where  string   `env:"-" help:"SQL predicate that the events must also satisfy."`
 }
 
@@ -39,6 +40,10 @@ func (f rangeFlags) parseRange() (api.TimeRange, error) {
 
 // listNewestEvents returns the newest events in time order, and their snapshot.
 func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter api.EventFilter, count int, options api.ReadOptions) ([]api.Event, int64, error) {
+	table, err := tenant.ParseTable(filter.Table)
+	if err != nil {
+		return nil, 0, err
+	}
 	predicate := "true"
 	if strings.TrimSpace(filter.Where) != "" {
 		predicate = "(" + filter.Where + "\n)"
@@ -47,7 +52,7 @@ func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter a
 		predicate += " AND search('" + strings.ReplaceAll(filter.Search, "'", "''") + "')"
 	}
 	response, err := tenantClient.Query(ctx, api.QueryRequest{
-		SQL:         fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY _time DESC LIMIT %d", filter.Table, predicate, count),
+		SQL:         fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY _time DESC LIMIT %d", table.FormatSQL(), predicate, count),
 		TimeRange:   filter.TimeRange,
 		ReadOptions: options,
 	})

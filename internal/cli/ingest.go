@@ -48,7 +48,7 @@ func (n *fileName) Decode(ctx *kong.DecodeContext) error {
 type IngestCommand struct {
 	KeyFlags
 	Files            []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
-	Table            string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
+	Table            string        `env:"-" short:"t" default:"logs" help:"Table: logs, spans, events or one that is declared for the tenant."`
 	Format           string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text (one event per line), mixed (log entries and JSON lines) or otlp (OTLP/JSON)."`
 	Charset          string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
 	TimeField        string        `env:"-" help:"The field that has each event's time (default: the common names)."`

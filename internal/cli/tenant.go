@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -38,7 +39,7 @@ type tenantArgument struct {
 
 type tenantCreateCommand struct {
 	tenantArgument
-	Limits []string `arg:"" optional:"" name:"limit=value" help:"Limits, such as ingest_events_per_second=1000 retention=7d."`
+	Limits []string `arg:"" optional:"" name:"limit=value" help:"Limits, such as ingest_events_per_second=1000 retention=7d tables.audit.retention=400d."`
 }
 
 func (c *tenantCreateCommand) Run(ctx context.Context, streams Streams) error {
@@ -60,7 +61,7 @@ func (c *tenantCreateCommand) Run(ctx context.Context, streams Streams) error {
 type tenantUpdateCommand struct {
 	tenantArgument
 	confirmationFlag
-	Limits []string `arg:"" name:"limit=value" help:"Limits to change. The value \"default\" resets one."`
+	Limits []string `arg:"" name:"limit=value" help:"Limits to change, such as tables.audit.retention=400d, which also declares the table. The value \"default\" resets one."`
 }
 
 func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
@@ -82,8 +83,8 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 		if err != nil {
 			return err
 		}
-		if _, isChanged := limits["retention"]; isChanged && next.Retention < current.Limits.Retention {
-			consequence := fmt.Sprintf("lowers the retention from %v to %v, which removes all of the tenant's older events", current.Limits.Retention, next.Retention)
+		_, setsRetention := limits["retention"]
+		if consequence := describeLoweredRetentions(&current, next, setsRetention); consequence != "" {
 			if !c.askConfirmation(ctx, streams, "This "+consequence+".", c.Tenant) {
 				return fmt.Errorf("tenant %q was not changed: the update %s, so confirm with --yes", c.Tenant, consequence)
 			}
@@ -106,6 +107,12 @@ func convertLimits(limits tenant.Limits) (values map[string]any) {
 func assignLimits(limits map[string]any, assignments []string) error {
 	defaults := convertLimits(tenant.DefaultLimits())
 	for _, assignment := range assignments {
+		if strings.HasPrefix(assignment, tenant.TablesLimitName) {
+			if err := assignTableLimit(limits, assignment); err != nil {
+				return err
+			}
+			continue
+		}
 		name, value, hasValue := strings.Cut(assignment, "=")
 		if name = strings.ReplaceAll(name, "-", "_"); !hasValue || defaults[name] == nil {
 			return fmt.Errorf("%q is not LIMIT=VALUE with one of the limits %s", assignment, strings.Join(slices.Sorted(maps.Keys(defaults)), ", "))
@@ -125,6 +132,10 @@ func reportLimits(streams Streams, stored tenant.Tenant, err error) error {
 	}
 	rows := [][]string{{"LIMIT", "VALUE"}}
 	values := convertLimits(stored.Limits)
+	delete(values, tenant.TablesLimitName)
+	for table, limits := range stored.Limits.Tables {
+		values[tableLimitPrefix+table.String()+tableLimitSuffix] = limits.Retention
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		rows = append(rows, formatRow(name, values[name]))
 	}
@@ -235,11 +246,12 @@ type keyCreateCommand struct {
 	JSONFlag
 	Scopes    []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, read (queries and dashboards), query (read, and editing dashboards)."`
 	Name      string         `env:"-" help:"Description of the key's user."`
+	Tables    []tenant.Table `env:"-" aliases:"table" placeholder:"TABLE" help:"The only tables that the key may use (default: all)."`
 	ExpiresIn string         `env:"-" placeholder:"DURATION" help:"Lifetime of the key, such as 12h or 90d (default: unlimited)."`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, streams Streams) error {
-	request := api.CreateKeyRequest{Scopes: c.Scopes, KeyOptions: tenant.KeyOptions{Name: c.Name}}
+	request := api.CreateKeyRequest{Scopes: c.Scopes, KeyOptions: tenant.KeyOptions{Name: c.Name, Tables: c.Tables}}
 	if c.ExpiresIn != "" {
 		lifetime, err := parseAge(c.ExpiresIn)
 		if err != nil {
@@ -281,13 +293,13 @@ func (c *keyListCommand) Run(ctx context.Context, streams Streams) error {
 		} else if c.JSON {
 			return writeIndentedJSON(streams.Output, api.KeyList{Keys: keys})
 		}
-		rows := [][]string{{"ID", "SCOPES", "EXPIRES", "NAME"}}
+		rows := [][]string{{"ID", "SCOPES", "TABLES", "EXPIRES", "NAME"}}
 		for _, key := range keys {
 			expiry := "never"
 			if !key.ExpiresAt.IsZero() {
 				expiry = key.ExpiresAt.UTC().Format(time.RFC3339)
 			}
-			rows = append(rows, formatRow(key.ID, formatScopes(key.Scopes), expiry, key.Name))
+			rows = append(rows, formatRow(key.ID, formatScopes(key.Scopes), cmp.Or(strings.Join(key.Tables.ListNames(), ","), "all"), expiry, key.Name))
 		}
 		return writeTable(streams.Output, rows)
 	})

@@ -32,6 +32,8 @@ type IngestRequest struct {
 	FirstAttempt time.Time
 	// IsOTLP sends Body, an OTLP/JSON request, to the OTLP endpoint of Table. The reply then has no event count.
 	IsOTLP bool
+	// OTLPTable, unless it is empty, names the table that receives an OTLP request in place of Table.
+	OTLPTable string
 }
 
 // Ingest stores the events of request. After an error other than a 4xx on the first attempt, they may be stored or not.
@@ -50,6 +52,9 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 		header.Set(api.FirstAttemptHeader, request.FirstAttempt.UTC().Format(time.RFC3339Nano))
 	}
 	path := "/v1/ingest/" + request.Table.String()
+	if request.OTLPTable != "" {
+		header.Set(api.TableHeader, request.OTLPTable)
+	}
 	if request.IsOTLP {
 		path = map[tenant.Table]string{tenant.Logs: "/v1/logs", tenant.Spans: "/v1/traces"}[request.Table]
 	}

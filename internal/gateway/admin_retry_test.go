@@ -145,7 +145,7 @@ func TestTenantUpdateKeepsExplicitLimits(t *testing.T) {
 
 	updated := updateTenant(map[string]any{"ingest_burst_events": nil, "retention": nil})
 	require.EqualValues(t, 1_000_000, updated.Limits.IngestBurstEvents)
-	require.Equal(t, tenant.DefaultRetention, updated.GetRetention(0))
+	require.Equal(t, tenant.DefaultRetention, updated.GetDefaultRetentionPolicy().GetRetention(0))
 
 	for _, changes := range []map[string]any{{"weight": 0}, {"wieght": 2}, {"wieght": nil}, {"Weight": 2}} {
 		_, err := admin.UpdateTenant(t.Context(), "acme", changes)

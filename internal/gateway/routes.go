@@ -25,6 +25,7 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 		s.handleAdmin(pattern, serve)
 	}
 	s.handleTenant("GET /v1/identity", auth.AnyScope, admin.ServeIdentity)
+	s.handleTenant("GET /v1/tables", auth.AnyScope, queryapi.ServeTableList)
 	s.handleTenant("GET /v1/usage", auth.AnyScope, s.paceControlRequests(admin.ServeUsage))
 	s.handleTenant("GET /v1/usage/history", auth.AnyScope, s.paceControlRequests(admin.ServeUsageHistory))
 	s.handleTenant("GET /v1/queries", tenant.ScopeRead, s.paceControlRequests(s.queryAPI.ServeQueryList))

@@ -52,14 +52,19 @@ type KeyOptions struct {
 	Name string `json:"name,omitempty"`
 	// ExpiresAt, unless zero, is the time from which each gateway refuses the key, by its own clock.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Tables is nil unless the key may use only these tables.
+	Tables TableSet `json:"tables,omitzero"`
 }
 
 // Validate returns an error if a key cannot be created at now with these options.
 func (o KeyOptions) Validate(now time.Time) error {
-	if len(o.Name) > maxKeyNameBytes {
+	switch {
+	case len(o.Name) > maxKeyNameBytes:
 		return fmt.Errorf("name has %d bytes: the limit is %d", len(o.Name), maxKeyNameBytes)
-	} else if !o.ExpiresAt.IsZero() && !o.ExpiresAt.After(now) {
+	case !o.ExpiresAt.IsZero() && !o.ExpiresAt.After(now):
 		return fmt.Errorf("expires_at is %s: expected a time in the future", o.ExpiresAt.Format(time.RFC3339))
+	case o.Tables != nil && len(o.Tables) == 0:
+		return errors.New("tables is empty: name at least one table, or omit the member for a key that may use all")
 	}
 	return nil
 }
@@ -102,6 +107,11 @@ func ValidateScopes(scopes []Scope) error {
 // HasScope reports whether the key grants scope.
 func (k Key) HasScope(scope Scope) bool {
 	return slices.Contains(k.Scopes, scope) || scope == ScopeRead && slices.Contains(k.Scopes, ScopeQuery)
+}
+
+// AllowsTable reports whether the key may use table.
+func (k Key) AllowsTable(table Table) bool {
+	return k.Tables.Allows(table)
 }
 
 // HashSecret returns the hash under which the key with the given secret is stored.

@@ -70,8 +70,10 @@ type Limits struct {
 	Weight float64 `json:"weight"`
 	// ClusterBy names the string fields, separated by commas, by which compaction groups events. If it is empty, they are learned.
 	ClusterBy string `json:"cluster_by"`
-	// Retention is how long an event is kept after it was received.
+	// Retention is how long an event is kept after it was received, unless its table is in Tables.
 	Retention Duration `json:"retention"`
+	// Tables declares tables. An update adds to it, by [DeclaredTables.Merge].
+	Tables DeclaredTables `json:"tables,omitempty"`
 }
 
 // DefaultLimits returns the limits of a tenant created without any.
@@ -114,6 +116,7 @@ func (l Limits) Validate() error {
 		checkRange("query_timeout", l.QueryTimeout, Duration(time.Millisecond), maxDuration),
 		checkRange("weight", l.Weight, minWeight, maxWeight),
 		checkRange("retention", l.Retention, Duration(time.Second), maxDuration),
+		l.Tables.validate(),
 	)
 }
 
@@ -154,7 +157,7 @@ func (l Limits) ApplyChanges(changes map[string]json.RawMessage) (Limits, error)
 	values, zeros := l.encodeByName(), Limits{}.encodeByName()
 	maps.DeleteFunc(values, func(name string, value json.RawMessage) bool { return bytes.Equal(value, zeros[name]) })
 	for name, value := range changes {
-		if zeros[name] == nil {
+		if zeros[name] == nil && name != TablesLimitName {
 			return Limits{}, fmt.Errorf("unknown limit %.100q", name)
 		}
 		values[name] = value
@@ -175,10 +178,14 @@ func (l Limits) encodeByName() (values map[string]json.RawMessage) {
 }
 
 func decodeLimits(data []byte, limits *Limits) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(limits); err != nil && !errors.Is(err, io.EOF) {
+	if err := decodeStrictly(data, limits); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("decode limits: %w", err)
 	}
 	return nil
+}
+
+func decodeStrictly(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
 }

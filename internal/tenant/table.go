@@ -67,6 +67,14 @@ func (t Table) String() string {
 	return t.name.Value()
 }
 
+// FormatSQL returns the name for a generated statement. That of a named table is quoted, because it may be a keyword.
+func (t Table) FormatSQL() string {
+	if t.IsBuiltin() {
+		return t.String()
+	}
+	return `"` + t.String() + `"`
+}
+
 // Code returns the number that stands for the table in stored formats.
 func (t Table) Code() byte {
 	if index := slices.Index(BuiltinTables[:], t); index >= 0 {

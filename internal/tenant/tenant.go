@@ -21,26 +21,10 @@ type Tenant struct {
 	Limits Limits `json:"limits"`
 	// IsSuspended refuses the ingest and the queries of the tenant. No update of its limits changes it.
 	IsSuspended bool `json:"suspended,omitempty"`
-	// EarlierRetention is zero unless an update that omitted the retention has shortened it. It stays in force for the
-	// events that were committed before that update.
-	EarlierRetention EarlierRetention `json:"earlier_retention,omitzero"`
-	// ReplacedRetention is the longest retention that an update has lowered, and the snapshot of the last such update. For a
-	// grace period after it, the events that only the lower one expires can be brought back.
-	ReplacedRetention EarlierRetention `json:"replaced_retention,omitzero"`
-}
-
-// EarlierRetention is a longer retention that the tenant had up to UntilSnapshot.
-type EarlierRetention struct {
-	Retention     Duration `json:"retention"`
-	UntilSnapshot int64    `json:"until_snapshot"`
-}
-
-// GetRetention returns the retention of the events that were committed at snapshot.
-func (t *Tenant) GetRetention(snapshot int64) Duration {
-	if snapshot <= t.EarlierRetention.UntilSnapshot {
-		return max(t.Limits.Retention, t.EarlierRetention.Retention)
-	}
-	return t.Limits.Retention
+	// RetentionHistory is that of Limits.Retention.
+	RetentionHistory
+	// TableRetentions has the histories of Limits.Tables that are not empty.
+	TableRetentions map[Table]RetentionHistory `json:"table_retentions,omitempty"`
 }
 
 // Ref identifies one incarnation of a tenant. It is comparable. The zero value identifies no tenant.
@@ -76,6 +60,3 @@ func ValidateID(id string) error {
 	}
 	return nil
 }
-
-// MaxRetention is the longest valid retention.
-const MaxRetention = maxDuration

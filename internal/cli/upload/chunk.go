@@ -142,6 +142,9 @@ func (b *requestBuilder) buildRequest(c *chunk) (built request, err error) {
 		if strings.HasSuffix(strings.ToLower(otlpKey), "spans") {
 			decode, built.Table = otlp.DecodeTracesJSON, tenant.Spans.String()
 		}
+		if !b.options.Table.IsBuiltin() {
+			built.OTLPTable = b.options.Table.String()
+		}
 	case c.textCount == 0:
 		decode = json.Decode
 	case c.textCount == len(c.events) && b.format.IsText() && bytes.Count(c.body, []byte("\n")) == c.textCount &&

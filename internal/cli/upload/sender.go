@@ -26,6 +26,7 @@ type savedRequest struct {
 	Table        string     `json:"table"`
 	ContentType  string     `json:"content_type,omitempty"`
 	IsOTLP       bool       `json:"is_otlp,omitempty"`
+	OTLPTable    string     `json:"otlp_table,omitempty"`
 	Parameters   url.Values `json:"parameters,omitempty"`
 	// Body is compressed with zstd.
 	Body []byte `json:"body"`
@@ -114,7 +115,7 @@ func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) error {
 	err = retryRequest(r.ctx, r.client, r.config.RetryTimeout, func() error {
 		_, err := r.client.Ingest(r.ctx, client.IngestRequest{
 			Table: table, Body: request.Body, ContentType: request.ContentType, ContentEncoding: "zstd", Parameters: request.Parameters,
-			IdempotencyKey: request.Key, IsOTLP: request.IsOTLP, FirstAttempt: firstAttempt,
+			IdempotencyKey: request.Key, IsOTLP: request.IsOTLP, OTLPTable: request.OTLPTable, FirstAttempt: firstAttempt,
 		})
 		firstAttempt = request.FirstAttempt
 		return err

@@ -56,7 +56,7 @@ func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants) (delay
 			return 0
 		}
 		delay = max(delay, limits.QueryTimeout.Duration())
-		if retention := limits.Retention.Duration(); index == 0 || retention < shortestRetention {
+		if retention := limits.GetShortestRetention().Duration(); index == 0 || retention < shortestRetention {
 			shortestRetention = retention
 		}
 	}

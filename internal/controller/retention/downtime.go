@@ -42,7 +42,7 @@ func (e *Enforcer) countLateRows(actual, credited clustertime.Reading) (rowCount
 		policy := &expiryPolicy{view: view, time: reading, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
 		return func(segment *packmeta.Segment) bool {
 			owner := policy.findTenant(segment.Tenant)
-			return owner != nil && policy.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision))
+			return owner != nil && policy.isOlderThan(segment.NewestRevision, getRetention(owner, segment))
 		}
 	}
 	hasExpired, wouldExpire := isExpired(actual), isExpired(credited)

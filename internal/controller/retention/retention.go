@@ -68,6 +68,10 @@ func (p *expiryPolicy) isOlderThan(revision int64, age tenant.Duration) bool {
 	return revision <= newest
 }
 
+func getRetention(owner *tenant.Tenant, segment *packmeta.Segment) tenant.Duration {
+	return owner.GetRetentionPolicy(segment.Table).GetRetention(segment.OldestRevision)
+}
+
 func (p *expiryPolicy) isDeleted(ref tenant.Ref) bool {
 	return p.findTenant(ref) == nil && !ref.IsZero() && p.view.IsTenantDeleted(ref)
 }
@@ -83,12 +87,12 @@ func (p *expiryPolicy) chooseSegmentState(entry packmeta.Entry, segment *packmet
 		return stateDestroyed
 	case owner == nil:
 		return stateUnknown
-	case !p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)):
+	case !p.isOlderThan(segment.NewestRevision, getRetention(owner, segment)):
 		return stateLive
 	case p.view.IsExpirySuspended, p.view.Restore.Revision != 0:
 		return stateUnknown
 	}
-	switch replaced := owner.ReplacedRetention; {
+	switch replaced := owner.GetRetentionPolicy(segment.Table).ReplacedRetention; {
 	case replaced.Retention == 0, p.isOlderThan(segment.NewestRevision, replaced.Retention), p.isOlderThan(replaced.UntilSnapshot, tenant.Duration(p.gracePeriod)):
 		return stateDestroyed
 	case entry.Tier == packmeta.TierWriter && entry.Revision > replaced.UntilSnapshot:
@@ -128,10 +132,18 @@ func (p *expiryPolicy) planEntry(entry packmeta.Entry) (plan entryExpiry) {
 }
 
 // isRecordDestroyed decides on the quarantined records of owner in entry. A zero owner, from an unreadable header, may be any tenant.
+// An entry does not name the table of a record, so the longest retention of the tenant applies.
 // Without a tenant there is no retention by which to tell that entry precedes the view.
 func (p *expiryPolicy) isRecordDestroyed(entry packmeta.Entry, owner tenant.Ref) bool {
 	if !owner.IsZero() {
-		return p.chooseSegmentState(entry, &packmeta.Segment{Tenant: owner, OldestRevision: entry.Revision, NewestRevision: entry.Revision}) == stateDestroyed
+		tables := tenant.BuiltinTables[:]
+		if found := p.findTenant(owner); found != nil {
+			tables = found.ListTables()
+		}
+		return !slices.ContainsFunc(tables, func(table tenant.Table) bool {
+			segment := packmeta.Segment{Tenant: owner, Table: table, OldestRevision: entry.Revision, NewestRevision: entry.Revision}
+			return p.chooseSegmentState(entry, &segment) != stateDestroyed
+		})
 	}
 	for candidate := range p.view.Tenants() {
 		if !p.isRecordDestroyed(entry, candidate.Ref()) {
@@ -164,7 +176,7 @@ func (p *expiryPolicy) hasOverdueBytes(entry packmeta.Entry) bool {
 		}
 		segment := &entry.Segments[item]
 		owner := p.findTenant(segment.Tenant)
-		if p.isDeleted(segment.Tenant) || owner != nil && p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)+maxExpiredAge) {
+		if p.isDeleted(segment.Tenant) || owner != nil && p.isOlderThan(segment.NewestRevision, getRetention(owner, segment)+maxExpiredAge) {
 			return true
 		}
 	}

@@ -13,7 +13,8 @@ import (
 
 func TestEarlierRetentionKeepsEveryFileWithAnEarlierRow(t *testing.T) {
 	const short, long = tenant.Duration(time.Hour), tenant.Duration(100 * time.Hour)
-	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: short}, EarlierRetention: tenant.EarlierRetention{Retention: long, UntilSnapshot: 20}}
+	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: short}}
+	owner.EarlierRetention = tenant.EarlierRetention{Retention: long, UntilSnapshot: 20}
 	policy := &expiryPolicy{
 		view:    clusterview.NewView(clusterview.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}}),
 		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30},

@@ -31,7 +31,7 @@ func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
 	}
 	stored, err := storeTenant(r.Context(), r.PathValue("id"), limits)
 	if err == nil && stored.Incarnation == previous.Incarnation {
-		if limits.Retention != 0 {
+		if limits.Retention != 0 || limits.Tables != nil {
 			err = a.logRetention(r.Context())
 		} else { // This request, or an earlier attempt, may have raised the retention to its default.
 			err = a.logCriticalChange(r.Context(), unloggedRetentionMessage)
@@ -49,7 +49,7 @@ func (a *API) updateTenant(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	stored, err := a.Tenants.UpdateTenant(r.Context(), r.PathValue("id"), request.Limits)
-	if _, setsRetention := request.Limits["retention"]; err == nil && setsRetention {
+	if err == nil && (request.Limits["retention"] != nil || request.Limits[tenant.TablesLimitName] != nil) {
 		err = a.logRetention(r.Context())
 	}
 	if err != nil {

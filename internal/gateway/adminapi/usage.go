@@ -100,7 +100,9 @@ func (a *API) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.Tenan
 
 // ServeUsage reports the caller's limits, shard and usage.
 func (a *API) ServeUsage(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	return a.writeUsage(w, r, caller.Tenant)
+	owner := *caller.Tenant
+	owner.Limits = caller.GetVisibleLimits()
+	return a.writeUsage(w, r, &owner)
 }
 
 func (a *API) writeUsage(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {

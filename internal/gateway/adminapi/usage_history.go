@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -108,7 +109,8 @@ func (a *API) ServeUsageHistory(w http.ResponseWriter, r *http.Request, caller a
 	}); err != nil {
 		return err
 	}
-	a.streamUsage(w, r, options, page, func(string) bool { return true })
+	allowedNames := caller.AllowedTables.ListNames()
+	a.streamUsage(w, r, options, page, func(table string) bool { return len(allowedNames) == 0 || slices.Contains(allowedNames, table) })
 	return nil
 }
 

@@ -42,6 +42,8 @@ var (
 // Caller is an authenticated tenant. Handlers must not modify it.
 type Caller struct {
 	*tenant.Tenant
+	// AllowedTables is empty unless the key may use only these tables.
+	AllowedTables tenant.TableSet
 	// Credential accompanies queries, so that a coordinator with a newer view can reject a revoked key.
 	Credential *queryclient.Credential
 }
@@ -146,42 +148,42 @@ func (a *Authenticator) explainUnknownKey(view *clusterview.View, refreshErr err
 
 // AuthenticateCaller is AuthenticateKey for a request that may run queries.
 func (a *Authenticator) AuthenticateCaller(ctx context.Context, secret string, scope tenant.Scope) (Caller, error) {
-	owner, view, err := a.AuthenticateKey(ctx, secret, scope)
+	key, owner, view, err := a.AuthenticateKey(ctx, secret, scope)
 	if err != nil {
 		return Caller{}, err
 	}
-	return Caller{Tenant: owner, Credential: &queryclient.Credential{KeyHash: tenant.HashSecret(secret), ViewRevision: view.Revision}}, nil
+	return Caller{Tenant: owner, AllowedTables: key.Tables, Credential: &queryclient.Credential{KeyHash: key.Hash, ViewRevision: view.Revision}}, nil
 }
 
-// AuthenticateKey returns the tenant of the key with secret, and the view in which it found them.
-func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Tenant, *clusterview.View, error) {
+// AuthenticateKey returns the key with secret, its tenant, and the view in which it found them.
+func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Key, *tenant.Tenant, *clusterview.View, error) {
 	if secret == "" {
-		return nil, nil, errMissingCredential
+		return nil, nil, nil, errMissingCredential
 	}
 	if err := a.CheckNodeName(); err != nil {
-		return nil, nil, apierror.New(apierror.Unavailable, "not_ready", "%v", err)
+		return nil, nil, nil, apierror.New(apierror.Unavailable, "not_ready", "%v", err)
 	}
 	if err := a.views.CheckCaughtUp(); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	view := a.views.GetView()
 	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	key, owner, view, err := a.findKey(ctx, view, secret)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if !key.ExpiresAt.IsZero() && !key.ExpiresAt.After(clock.Now()) {
-		return nil, nil, apierror.New(apierror.Unauthenticated, "key_expired", "API key %s expired at %s", key.ID, key.ExpiresAt.UTC().Format(time.RFC3339))
+		return nil, nil, nil, apierror.New(apierror.Unauthenticated, "key_expired", "API key %s expired at %s", key.ID, key.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	if scope != AnyScope && !key.HasScope(scope) {
-		return nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
+		return nil, nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
 	}
 	if owner.IsSuspended && scope != AnyScope && scope != tenant.ScopeAdmin {
-		return nil, nil, newSuspensionError(owner, scope)
+		return nil, nil, nil, newSuspensionError(owner, scope)
 	}
-	return owner, view, nil
+	return key, owner, view, nil
 }
 
 // newSuspensionError refuses ingest as a throttle, because agents keep their events after a 429, and drop them after a 403.

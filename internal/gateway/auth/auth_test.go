@@ -17,7 +17,7 @@ import (
 
 func TestUnknownKeyIsRetryableInANewMetastore(t *testing.T) {
 	authenticator := NewAuthenticator(metastoretest.Start(t).WatchView(""), "admin-token")
-	_, _, err := authenticator.AuthenticateKey(t.Context(), tenant.SecretPrefix+"unknown", AnyScope)
+	_, _, _, err := authenticator.AuthenticateKey(t.Context(), tenant.SecretPrefix+"unknown", AnyScope)
 	require.ErrorIs(t, err, metaapi.ErrUnavailable)
 }
 

@@ -167,15 +167,15 @@ func (a *API) Run(ctx context.Context) {
 
 // IsIngestPath reports whether a POST or PUT to path carries events.
 func IsIngestPath(path string) bool {
-	return strings.HasPrefix(path, "/v1/ingest/") || path == "/v1/logs" || path == "/v1/traces" || path == "/loki/api/v1/push" ||
+	return strings.HasPrefix(path, nativePathPrefix) || path == "/v1/logs" || path == "/v1/traces" || path == "/loki/api/v1/push" ||
 		strings.HasPrefix(path, elasticsearchPrefix) && strings.HasSuffix(path, "/_bulk")
 }
 
 func (a *API) registerRoutes() {
 	for _, table := range tenant.BuiltinTables { // Unlike a wildcard, a literal path is matched without an allocation.
-		a.handleIngest("POST /v1/ingest/"+table.String(), "json", nativeProtocol{table})
+		a.handleIngest("POST "+nativePathPrefix+table.String(), "json", nativeProtocol{})
 	}
-	a.mux.AddRoute("POST /v1/ingest/{table}", serveUnknownTable)
+	a.handleIngest("POST "+nativePathPrefix+"{table}", "json", nativeProtocol{})
 	a.handleIngest("POST /v1/logs", "otlp_http", otlpHTTPProtocol{otlpLogs})
 	a.handleIngest("POST /v1/traces", "otlp_http", otlpHTTPProtocol{otlpTraces})
 	a.handleIngest("POST /opentelemetry.proto.collector.logs.v1.LogsService/Export", "otlp_grpc", otlpGRPCProtocol{otlpLogs})

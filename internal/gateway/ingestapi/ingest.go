@@ -53,8 +53,10 @@ type ingestProtocol interface {
 
 // bodyFormat says how to turn a body into events.
 type bodyFormat struct {
-	table    tenant.Table
-	encoding body.Encoding
+	// table is the protocol's default until admitHeaders has selected one. pathTableName is set if the path names it.
+	table         tenant.Table
+	pathTableName string
+	encoding      body.Encoding
 	// innerEncoding is a second compression inside encoding.
 	innerEncoding body.Encoding
 	// isGRPC means that the body is one length-prefixed gRPC message, whose flag says whether encoding applies.
@@ -214,7 +216,7 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 // admitHeaders makes every decision that needs no body.
 func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ingestRequest) error {
 	request.keySecret = auth.GetToken(r)
-	owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), request.keySecret, tenant.ScopeIngest)
+	key, owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), request.keySecret, tenant.ScopeIngest)
 	if err != nil {
 		return err
 	}
@@ -226,6 +228,9 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	request.clusterVersion, request.state = version, a.tenants.GetOrCreate(owner)
 	request.tenantSettings = a.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
+		return err
+	}
+	if request.format.table, err = a.selectTable(r, owner, key, &request.format); err != nil {
 		return err
 	}
 	request.idempotencyKey = httpapi.GetHeader(r, api.IdempotencyKeyHeader)
@@ -285,7 +290,7 @@ func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record [
 	pointer := a.uploadRecord(ctx, request, route, record)
 	checkedAt := time.Now()
 	// The sender decides how long the body takes, so the key may have been revoked or have expired since admitHeaders.
-	if _, _, err := a.Authenticator.AuthenticateKey(ctx, request.keySecret, tenant.ScopeIngest); err != nil {
+	if _, _, _, err := a.Authenticator.AuthenticateKey(ctx, request.keySecret, tenant.ScopeIngest); err != nil {
 		return err
 	}
 	if a.IsStale(clock.GetUptime(), request.startedAt) {

@@ -9,22 +9,14 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // nativeProtocol is /v1/ingest/{table}.
-type nativeProtocol struct {
-	table tenant.Table
-}
-
-func serveUnknownTable(_ http.ResponseWriter, r *http.Request) error {
-	_, err := new(tenant.Tenant).FindTable(r.PathValue("table"))
-	return apierror.New(apierror.NotFound, "unknown_table", "%v", err)
-}
+type nativeProtocol struct{}
 
 // parseHeaders takes any type other than text, CSV and protobuf for JSON, because curl and many agents label JSON as something else.
-func (p nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err error) {
-	format = bodyFormat{table: p.table, decode: json.Decode}
+func (nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err error) {
+	format = bodyFormat{pathTableName: strings.TrimPrefix(r.URL.Path, nativePathPrefix), decode: json.Decode}
 	switch mediaType := getMediaType(r); mediaType {
 	case "text/plain":
 		format.decode, format.isText = json.DecodeText, true

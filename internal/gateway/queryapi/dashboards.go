@@ -1,6 +1,8 @@
 package queryapi
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,6 +37,7 @@ func (d *Dashboards) ServeList(w http.ResponseWriter, r *http.Request, caller au
 	if err != nil {
 		return err
 	}
+	dashboards = slices.DeleteFunc(dashboards, func(dashboard api.Dashboard) bool { return checkDashboardTables(caller, dashboard) != nil })
 	return writeChargedJSON(w, api.DashboardList{Dashboards: dashboards, Stale: isStale})
 }
 
@@ -48,6 +51,9 @@ func (d *Dashboards) ServeGet(w http.ResponseWriter, r *http.Request, caller aut
 	defer memory.release()
 	dashboards, err := decodeDocuments[api.Dashboard](memory, stored)
 	if err != nil {
+		return err
+	}
+	if err := checkDashboardTables(caller, dashboards[0]); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", stored.GetEntityTag())
@@ -74,8 +80,17 @@ func (d *Dashboards) ServePut(w http.ResponseWriter, r *http.Request, caller aut
 			return err
 		}
 	}
+	if err := checkDashboardTables(caller, dashboard); err != nil {
+		return err
+	}
 	stored := metastore.Document{ID: id, Definition: definition}
-	if err := d.store.PutDocument(r.Context(), metastore.DashboardKind, caller.Ref(), stored, r.Header.Get("If-Match")); err != nil {
+	err = d.store.UpdateDocument(r.Context(), metastore.DashboardKind, caller.Ref(), id, func(previous json.RawMessage) (json.RawMessage, error) {
+		if bytes.Equal(previous, definition) { // It may be the result of an earlier attempt.
+			return previous, nil
+		}
+		return definition, cmp.Or(checkStoredTables(caller, previous), metastore.DashboardKind.CheckEntityTag(id, previous, r.Header.Get("If-Match")))
+	})
+	if err != nil {
 		return err
 	}
 	w.Header().Set("ETag", stored.GetEntityTag())
@@ -116,9 +131,32 @@ func validateDashboard(dashboard api.Dashboard, id string) error {
 	return nil
 }
 
+// checkDashboardTables fails with 403 unless the caller may use the tables of all panels.
+func checkDashboardTables(caller auth.Caller, dashboard api.Dashboard) error {
+	for _, panel := range dashboard.Panels {
+		if err := checkStatementTables(caller, panel.SQL); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStoredTables is checkDashboardTables for a definition, which is nil if there is no dashboard.
+func checkStoredTables(caller auth.Caller, definition json.RawMessage) error {
+	if definition == nil || len(caller.AllowedTables) == 0 {
+		return nil
+	}
+	var dashboard api.Dashboard
+	if err := json.Unmarshal(definition, &dashboard); err != nil {
+		return fmt.Errorf("decode stored dashboard: %w", err)
+	}
+	return checkDashboardTables(caller, dashboard)
+}
+
 // ServeDelete deletes a dashboard.
 func (d *Dashboards) ServeDelete(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	if err := d.store.DeleteDocument(r.Context(), metastore.DashboardKind, caller.Ref(), r.PathValue("id"), nil); err != nil {
+	checkStored := func(stored json.RawMessage) error { return checkStoredTables(caller, stored) }
+	if err := d.store.DeleteDocument(r.Context(), metastore.DashboardKind, caller.Ref(), r.PathValue("id"), checkStored); err != nil {
 		return err
 	}
 	return httpapi.WriteEmptyObject(w)

@@ -29,16 +29,16 @@ type filterQuery struct {
 
 // newFilterQuery returns the statement "prefix TABLE WHERE filter suffix".
 func newFilterQuery(caller auth.Caller, prefix string, filter api.EventFilter, suffix string, options api.ReadOptions) (*filterQuery, error) {
-	table, err := caller.Tenant.FindTable(cmp.Or(filter.Table, tenant.Logs.String()))
+	table, err := findQueriedTable(caller, cmp.Or(filter.Table, tenant.Logs.String()))
 	if err != nil {
-		return nil, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "%v", err)
+		return nil, err
 	}
 	if mistake, isInvalid := errors.AsType[*sql.Error](sql.CheckParentheses(filter.Where)); isInvalid {
 		failure := apierror.New(apierror.Invalid, "invalid_sql", "%s", mistake.Message)
 		failure.Position = utf8.RuneCountInString(filter.Where[:mistake.Offset]) + 1
 		return nil, failure
 	}
-	statement := fmt.Sprintf("%s %s WHERE (", prefix, table)
+	statement := fmt.Sprintf("%s %s WHERE (", prefix, table.FormatSQL())
 	query := &filterQuery{whereOffset: utf8.RuneCountInString(statement), whereLength: utf8.RuneCountInString(filter.Where)}
 	if strings.TrimSpace(filter.Where) == "" {
 		filter.Where = "true"

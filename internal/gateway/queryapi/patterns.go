@@ -18,7 +18,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/pattern"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -200,8 +199,8 @@ func (c *patternCounter) newRangeQuery(timeRange api.TimeRange, counts string, z
 		item = "log_pattern(" + item + ")"
 	}
 	var tables []string
-	for _, table := range tenant.BuiltinTables {
-		tables = append(tables, fmt.Sprintf("%[1]s AS (SELECT * FROM %[1]s WHERE true%s)", table, formatTimeBounds(timeRange)))
+	for _, table := range c.caller.ListTables() {
+		tables = append(tables, fmt.Sprintf("%[1]s AS (SELECT * FROM %[1]s WHERE true%s)", table.FormatSQL(), formatTimeBounds(timeRange)))
 	}
 	sample := ""
 	if zeroDigitCount > 0 {
@@ -210,8 +209,8 @@ func (c *patternCounter) newRangeQuery(timeRange api.TimeRange, counts string, z
 	filter := c.request.EventFilter
 	filter.TimeRange = api.TimeRange{}
 	// The column list names the item, since the client's predicate would see an alias.
-	return newFilterQuery(c.caller, fmt.Sprintf("(WITH %s, items(item) AS (SELECT %s FROM", strings.Join(tables, ", "), item), filter,
-		fmt.Sprintf(") SELECT item, %s FROM items%s GROUP BY item)", counts, sample), c.request.ReadOptions)
+	return newFilterQuery(c.caller, fmt.Sprintf("(WITH %s, _items(item) AS (SELECT %s FROM", strings.Join(tables, ", "), item), filter,
+		fmt.Sprintf(") SELECT item, %s FROM _items%s GROUP BY item)", counts, sample), c.request.ReadOptions)
 }
 
 func quoteNames(names []string) (quoted []string) {

@@ -10,7 +10,6 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -43,7 +42,7 @@ func (b *postgresBackend) Query(ctx context.Context, key string, query plan.Requ
 	meter, memory := b.meters.GetOrCreate(caller.Tenant), b.replyBudget.newMemory(caller.Tenant, forwardedFactor)
 	meter.QueryCount.Add(1)
 	query.Now = clock.Now().UnixNano()
-	response, err := b.querier.Query(ctx, &queryclient.Request{Credential: caller.Credential, Tenant: *caller.Tenant, Query: query, ReserveResponse: memory.reserve})
+	response, err := b.runQuery(ctx, caller.NewQueryRequest(query), memory)
 	if err != nil {
 		memory.release()
 		failure := apierror.From(err)

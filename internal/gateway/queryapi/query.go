@@ -134,16 +134,10 @@ func newQueryRequest(caller auth.Caller, sql string, timeRange api.TimeRange, op
 		}
 		return new(plan.ClampTime(*bound))
 	}
-	return &queryclient.Request{
-		Credential:    caller.Credential,
-		Tenant:        *caller.Tenant,
-		Query:         plan.Request{SQL: sql, Start: convertBound(timeRange.Start), End: convertBound(timeRange.End), Now: clock.Now().UnixNano()},
-		AllowStale:    options.AllowStale,
-		MinSnapshot:   options.MinSnapshot,
-		WaitForIngest: options.WaitForIngest,
-		NoCache:       options.NoCache,
-		NoReadCache:   options.NoReadCache,
-	}, nil
+	request := caller.NewQueryRequest(plan.Request{SQL: sql, Start: convertBound(timeRange.Start), End: convertBound(timeRange.End), Now: clock.Now().UnixNano()})
+	request.AllowStale, request.MinSnapshot, request.WaitForIngest = options.AllowStale, options.MinSnapshot, options.WaitForIngest
+	request.NoCache, request.NoReadCache = options.NoCache, options.NoReadCache
+	return request, nil
 }
 
 // summarizeQueries adds up the statistics of the queries behind one reply, and reports their oldest snapshot and largest lag.

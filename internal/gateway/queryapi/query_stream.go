@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,5 +109,8 @@ func (s *queryStream) finish(parts [][]byte, err error) error {
 
 // ServeQueryList serves GET /v1/queries.
 func (q *API) ServeQueryList(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	return writeChargedJSON(w, q.querier.ListQueries(r.Context(), caller.Ref()))
+	list := q.querier.ListQueries(r.Context(), caller.Ref())
+	// The text or the error of a query can have values of any table that its key may read.
+	list.Queries = slices.DeleteFunc(list.Queries, func(status api.QueryStatus) bool { return !caller.AllowedTables.Covers(status.KeyTables) })
+	return writeChargedJSON(w, list)
 }

@@ -29,28 +29,32 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err != nil {
 		return err
 	}
+	tableNames := selectTraceTables(r.URL.Query(), caller)
 	traceID := r.PathValue("id")
 	// The same search opens the trace's logs in the web UI.
 	search := `trace_id:"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(traceID) + `"`
 	var (
-		events    [2][]api.Event
+		events    = [2][]api.Event{{}, {}}
 		responses [2]*queryclient.Response
 		warnings  [2][]string
 	)
 	group, ctx := errgroup.WithContext(r.Context())
-	for i, table := range []tenant.Table{tenant.Spans, tenant.Logs} {
+	for i, table := range tableNames {
+		if table == "" {
+			continue
+		}
 		memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 		defer memory.release()
 		group.Go(func() error {
 			// Without ORDER BY and LIMIT, all files are searched at once.
-			filter := api.EventFilter{Table: table.String(), Search: search, TimeRange: timeRange}
+			filter := api.EventFilter{Table: table, Search: search, TimeRange: timeRange}
 			query, err := newFilterQuery(caller, "SELECT * FROM", filter, "", options)
 			if err != nil {
 				return err
 			}
 			// An earlier release would search only the field trace_id, and silently omit events.
-			query.IsPaired, query.MinCoordinatorVersion = true, release.ClusterVersion3
-			warnings[i], err = truncateOnOverflow(query, "_time", "earliest "+table.String(), func() (err error) {
+			query.IsPaired, query.MinCoordinatorVersion = !slices.Contains(tableNames[:], ""), release.ClusterVersion3
+			warnings[i], err = truncateOnOverflow(query, "_time", "earliest "+[]string{"spans", "logs"}[i], func() (err error) {
 				events[i], responses[i], err = q.listEvents(ctx, query, memory)
 				return err
 			})
@@ -70,8 +74,22 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	})
 	return writeChargedJSON(w, api.TraceResponse{
 		TraceID: traceID, Spans: spans, Logs: annotateEvents(events[1]),
-		Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, responses[:]...),
+		Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, slices.DeleteFunc(responses[:], func(response *queryclient.Response) bool { return response == nil })...),
 	})
+}
+
+// selectTraceTables returns the tables with the spans and with the logs. If the caller may read only one of them, and the other is a
+// default, that name is empty.
+func selectTraceTables(parameters url.Values, caller auth.Caller) (names [2]string) {
+	for index, table := range []tenant.Table{tenant.Spans, tenant.Logs} {
+		if names[index] = parameters.Get(table.String() + "_table"); names[index] == "" && caller.AllowedTables.Allows(table) {
+			names[index] = table.String()
+		}
+	}
+	if names == [2]string{} {
+		names[0] = tenant.Spans.String() // Its query is refused.
+	}
+	return names
 }
 
 func parseTraceParameters(parameters url.Values) (timeRange api.TimeRange, options api.ReadOptions, err error) {
@@ -92,8 +110,9 @@ func parseTraceParameters(parameters url.Values) (timeRange api.TimeRange, optio
 			options.NoCache, err = strconv.ParseBool(text)
 		case "min_snapshot":
 			options.MinSnapshot, err = strconv.ParseInt(text, 10, 64)
+		case "spans_table", "logs_table":
 		default:
-			err = errors.New("expected start, end, allow_stale, wait_for_ingest, no_cache or min_snapshot")
+			err = errors.New("expected start, end, spans_table, logs_table, allow_stale, wait_for_ingest, no_cache or min_snapshot")
 		}
 		if err != nil {
 			return timeRange, options, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "parameter %.100q is not valid: %.300s", name, err.Error())

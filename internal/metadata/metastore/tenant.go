@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"reflect"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,8 +29,8 @@ type storedTenant struct {
 	// Incarnation is set only for a tenant that a restore has recovered. Otherwise it is the key's create revision.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// These have an UntilSnapshot of 0 in the write that sets them, which stands for that write's revision.
-	EarlierRetention  tenant.EarlierRetention `json:"earlier_retention,omitzero"`
-	ReplacedRetention tenant.EarlierRetention `json:"replaced_retention,omitzero"`
+	tenant.RetentionHistory
+	TableRetentions map[tenant.Table]tenant.RetentionHistory `json:"table_retentions,omitempty"`
 }
 
 // newStoredTenant returns a value with limits, of which the zero ones take their defaults.
@@ -54,24 +56,19 @@ func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
 }
 
 func (s storedTenant) toTenant(id string, createRevision, modRevision int64) tenant.Tenant {
-	for _, earlier := range []*tenant.EarlierRetention{&s.EarlierRetention, &s.ReplacedRetention} {
-		if earlier.Retention > 0 {
-			earlier.UntilSnapshot = cmp.Or(earlier.UntilSnapshot, modRevision)
-		}
-	}
 	return tenant.Tenant{
-		ID:                id,
-		Incarnation:       cmp.Or(s.Incarnation, uint64(createRevision)),
-		Limits:            s.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
-		Nonce:             s.Nonce,
-		IsSuspended:       s.IsSuspended,
-		EarlierRetention:  s.EarlierRetention,
-		ReplacedRetention: s.ReplacedRetention,
+		ID:               id,
+		Incarnation:      cmp.Or(s.Incarnation, uint64(createRevision)),
+		Limits:           s.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
+		Nonce:            s.Nonce,
+		IsSuspended:      s.IsSuspended,
+		RetentionHistory: resolveHistory(s.RetentionHistory, modRevision),
+		TableRetentions:  resolveTableHistories(s.TableRetentions, modRevision),
 	}
 }
 
 // PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults. If that shortens the retention, the
-// events that are already stored keep theirs, until an explicit retention shortens it.
+// events that are already stored keep theirs, until an explicit retention shortens it. Tables are merged by [tenant.DeclaredTables.Merge].
 func (c TenantStore) PutTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
 	return c.writeTenant(ctx, id, func(*storedTenant) (tenant.Limits, error) { return limits, nil })
 }
@@ -79,7 +76,9 @@ func (c TenantStore) PutTenant(ctx context.Context, id string, limits tenant.Lim
 // CreateTenant is [TenantStore.PutTenant], but refuses a tenant that exists with other limits. Equal ones may be those of an earlier attempt.
 func (c TenantStore) CreateTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
 	return c.writeTenant(ctx, id, func(previous *storedTenant) (tenant.Limits, error) {
-		if previous != nil && previous.Limits != limits.WithDefaults() {
+		expected := limits.WithDefaults()
+		expected.Tables = tenant.DeclaredTables{}.Merge(limits.Tables, expected.Retention)
+		if previous != nil && !reflect.DeepEqual(previous.Limits, expected) {
 			return limits, apierror.New(apierror.Invalid, "tenant_exists", "tenant %q exists", id)
 		}
 		return limits, nil
@@ -108,18 +107,24 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 	key := schema.TenantPrefix + id
 	var value storedTenant
 	var createRevision int64
-	revision, err := c.etcd.UpdateSmallKeys(ctx, []string{key, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+	revision, err := c.etcd.UpdateSmallKeys(ctx, []string{key, schema.FullKey, schema.ClusterVersionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		var previous *storedTenant
+		var previousTables tenant.DeclaredTables
 		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
 			decoded, err := schema.DecodeValue[storedTenant](current[key])
 			if err != nil {
 				return nil, err
 			}
-			previous = &decoded
+			previous, previousTables = &decoded, decoded.Limits.Tables
 		}
 		limits, err := chooseLimits(previous)
 		if err != nil {
 			return nil, err
+		}
+		if limits.Tables = previousTables.Merge(limits.Tables, limits.WithDefaults().Retention); limits.Tables != nil {
+			if err := checkTablesAreSupported(current); err != nil {
+				return nil, err
+			}
 		}
 		if err := limits.WithDefaults().Validate(); err != nil {
 			return nil, metaapi.NewInvalidError("invalid_limits", err)
@@ -130,7 +135,7 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 		}
 		value, err = planTenantUpdate(current[key], limits)
 		operations := current.PlanPut(key, schema.EncodeValue(value))
-		if value.Limits.Retention > previous.Limits.WithDefaults().Retention {
+		if isCriticalUpdate(&tenant.Tenant{Limits: previous.Limits.WithDefaults()}, &tenant.Tenant{Limits: value.Limits}) {
 			operations = append(operations, clientv3.OpPut(schema.CriticalChangeKey, schema.EncodeBytes(nil)))
 		}
 		return operations, err // Allowed in a full store: a shorter retention frees space.
@@ -138,24 +143,19 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
-	if replaced := value.ReplacedRetention; replaced.Retention > 0 && replaced.UntilSnapshot == 0 {
-		c.logger.Warn("a tenant's retention was lowered", "tenant", id, "retention", value.Limits.Retention.String(), "replaced_retention", replaced.Retention.String())
-	}
-	return value.toTenant(id, cmp.Or(createRevision, revision), revision), nil
+	stored := value.toTenant(id, cmp.Or(createRevision, revision), revision)
+	c.logLoweredRetentions(&stored, revision)
+	return stored, nil
 }
 
 func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
 	previous, err := decodeTenant(stored)
 	next := newStoredTenant(limits, previous.Nonce)
-	next.EarlierRetention, next.ReplacedRetention, next.IsSuspended = previous.EarlierRetention, previous.ReplacedRetention, previous.IsSuspended
+	next.IsSuspended = previous.IsSuspended
+	next.RetentionHistory = previous.GetDefaultRetentionPolicy().PlanChange(next.Limits.Retention, limits.Retention != 0)
+	next.TableRetentions = planTableRetentions(&previous, next.Limits.Tables)
 	if previous.Incarnation != uint64(stored.CreateRevision) {
 		next.Incarnation = previous.Incarnation
-	}
-	if isShorter := next.Limits.Retention < previous.Limits.Retention; isShorter && limits.Retention == 0 {
-		next.EarlierRetention = tenant.EarlierRetention{Retention: previous.GetRetention(0)}
-	} else if isShorter {
-		next.EarlierRetention = tenant.EarlierRetention{}
-		next.ReplacedRetention = tenant.EarlierRetention{Retention: max(previous.GetRetention(0), previous.ReplacedRetention.Retention)}
 	}
 	return next, err
 }
@@ -204,7 +204,7 @@ func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func
 	return err
 }
 
-// GetCriticalChangeRevision returns the revision of the last deletion of a tenant or raise of a retention, or 0.
+// GetCriticalChangeRevision returns the revision of the last deletion of a tenant, declaration of a table or raise of a retention, or 0.
 func (c TenantStore) GetCriticalChangeRevision(ctx context.Context) (int64, error) {
 	return c.etcd.GetModRevision(ctx, schema.CriticalChangeKey)
 }
@@ -232,9 +232,10 @@ func (c TenantStore) PutKey(
 		return tenant.Key{}, metaapi.NewInvalidError("invalid_scopes", err)
 	}
 	key.KeyOptions = options
+	key.Tables = tenant.NewTableSet(slices.Clone(options.Tables)...)
 	tenantKey, storageKey, markerKey := schema.TenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), schema.FirstKeyPrefix+owner.ID
 	tombstoneKey, creationKey := formatTombstoneKey(tenant.KeyRef{TenantID: owner.ID, KeyID: key.ID}), schema.KeyCreationPrefix+key.ID[:3]
-	_, err = c.etcd.UpdateSmallKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+	_, err = c.etcd.UpdateSmallKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, schema.FullKey, schema.ClusterVersionKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if err := checkHashIsFree(); err != nil {
 			return nil, err
 		}
@@ -252,7 +253,7 @@ func (c TenantStore) PutKey(
 		if current[storageKey] == nil {
 			operations = append(operations, clientv3.OpPut(creationKey, schema.EncodeBytes(nil)))
 		}
-		return operations, cmp.Or(err, current.CheckSpace())
+		return operations, cmp.Or(err, checkKeyTables(current, &stored, key.Tables), current.CheckSpace())
 	})
 	return key, err
 }

@@ -144,6 +144,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	if err != nil {
 		return nil, err
 	}
+	if err := checkTables(request, compiled); err != nil {
+		return nil, err
+	}
 	if request.Query.DescribesColumns {
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}

@@ -65,7 +65,7 @@ func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listi
 	if request.Query = (plan.Request{Start: new(min(bounds.Min, math.MaxInt64-1) + 1)}); e.plan.TimeOrder == plan.NewestFirst {
 		request.Query, direction = plan.Request{End: &bounds.Max}, "DESC"
 	}
-	request.Query.SQL = fmt.Sprintf("SELECT _time FROM %s ORDER BY _time %s LIMIT 1 OFFSET %d", e.plan.Table, direction, e.plan.Limit+e.plan.Offset-1)
+	request.Query.SQL = fmt.Sprintf("SELECT _time FROM %q ORDER BY _time %s LIMIT 1 OFFSET %d", e.plan.Table, direction, e.plan.Limit+e.plan.Offset-1)
 	finder, err := e.findSortBound(ctx, request, listing)
 	if err != nil {
 		return bounds, err

@@ -72,7 +72,7 @@ func (r *runningQueries) list(owner *tenant.Ref, id string) (selected []*running
 }
 
 func (q *runningQuery) describe() (api.QueryStatus, *queryclient.PartialResult) {
-	status := api.QueryStatus{ID: q.id, SQL: q.request.Query.SQL, StartedAt: q.startedAt.UTC(), ElapsedMS: toMilliseconds(time.Since(q.startedAt))}
+	status := api.QueryStatus{ID: q.id, SQL: q.request.Query.SQL, KeyTables: q.request.AllowedTables, StartedAt: q.startedAt.UTC(), ElapsedMS: toMilliseconds(time.Since(q.startedAt))}
 	if len(status.SQL) > maxListedSQLLength {
 		status.SQL = fmt.Sprintf("%.*s", maxListedSQLLength, status.SQL)
 	}

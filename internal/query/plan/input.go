@@ -76,9 +76,7 @@ func (b *binder) expandCommonTable(source *sql.Source) (*sql.Source, environment
 }
 
 func (b *binder) bindTable(source *sql.Source) relation {
-	if b.plan.Table = strings.ToLower(source.Table); !slices.Contains([]string{"logs", "spans", "events"}, b.plan.Table) {
-		panic(sql.Errorf(source.Offset, "unknown table %.60q; the tables are logs, spans and events", b.plan.Table))
-	}
+	b.plan.Table = strings.ToLower(source.Table) // The coordinator checks that the tenant has it.
 	if b.request.Start != nil {
 		b.plan.restrictTime([3]bool{false, true, true}, *b.request.Start)
 	}

@@ -40,7 +40,6 @@ func TestErrorsHavePositions(t *testing.T) {
 	check("SELECT a FROM logs l WHERE a IN (SELECT a FROM spans WHERE b = ‸l.b)", "cannot refer to the rows of l")
 	check("SELECT a FROM logs WHERE ‸rank() OVER ()", "not allowed in WHERE")
 	check("SELECT a FROM (SELECT a FROM logs) WHERE ‸search('b')", "move it into the subquery")
-	check("SELECT a FROM ‸metrics", "unknown table")
 	check("SELECT ‸nope(a) FROM logs", "unknown function nope")
 	check("SELECT ‸lower(a, b) FROM logs", "at most 1 arguments")
 	check("SELECT ‸lower(1) FROM logs", "kind string")

@@ -17,12 +17,14 @@ type Request struct {
 	// Credential is nil for a query that no tenant sent, such as the readiness check.
 	Credential *Credential
 	// Tenant carries the limits as the gateway sees them, so a coordinator can serve a tenant that its view lacks.
-	Tenant      tenant.Tenant
-	Query       plan.Request
-	AllowStale  bool
-	MinSnapshot int64
-	NoCache     bool
-	NoReadCache bool
+	Tenant tenant.Tenant
+	// AllowedTables is empty unless the query may read only these tables. A query of any other fails with 403.
+	AllowedTables tenant.TableSet `cbor:",omitempty"`
+	Query         plan.Request
+	AllowStale    bool
+	MinSnapshot   int64
+	NoCache       bool
+	NoReadCache   bool
 	// WaitForIngest requires a snapshot with every event that was acknowledged before the query.
 	WaitForIngest bool
 	// IsPaired reports that the caller sends a second query at the same time, which can share the read of the snapshot.

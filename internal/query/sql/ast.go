@@ -122,6 +122,8 @@ type Statement struct {
 	Fields []*Node
 	// ExistsFields lists the Fields of the subqueries of EXISTS, which may refer to From.
 	ExistsFields []*Node
+	// tableNames is set only in the outermost statement, and includes the names of its subqueries.
+	tableNames []TableName
 
 	// distinctWindow is the window in Qualify that represents DISTINCT ON.
 	distinctWindow *Window

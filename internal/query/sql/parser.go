@@ -21,7 +21,11 @@ type parser struct {
 	previousEnd int
 	depth       int
 	// statement is the innermost one that is being parsed.
-	statement *Statement
+	statement  *Statement
+	tableNames []TableName
+	// knownTableNames is tableNames of an earlier pass over the same text. needsTableNames is set if a field's meaning depends on it.
+	knownTableNames []TableName
+	needsTableNames bool
 }
 
 // Parse parses one statement. Every error is an *Error.
@@ -34,6 +38,11 @@ func Parse(source string, dialect Dialect) (statement *Statement, err error) {
 	}
 	defer RecoverError(&err)
 	p := parser{lexer: lexer{source: source}, dialect: dialect}
+	p.advance()
+	if statement = p.parseStatement(); !p.needsTableNames {
+		return statement, nil
+	}
+	p = parser{lexer: lexer{source: source}, dialect: dialect, knownTableNames: p.tableNames}
 	p.advance()
 	return p.parseStatement(), nil
 }
@@ -117,7 +126,7 @@ func (p *parser) parseStatement() *Statement {
 	} else {
 		statement = p.parseQuery()
 	}
-	statement.Explain = explains
+	statement.Explain, statement.tableNames = explains, p.tableNames
 	p.accept(";")
 	switch {
 	case slices.Contains([]string{"except", "intersect", "natural", "semi", "anti", "asof", "positional"}, p.current.keyword):

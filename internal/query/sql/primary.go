@@ -106,7 +106,7 @@ func (p *parser) parseField() *Node {
 		}
 		parts = append(parts, p.advance().text)
 	}
-	if p.dialect == PostgreSQL && len(parts) > 2 && parts[0] == "public" && slices.Contains([]string{"logs", "spans", "events"}, parts[1]) {
+	if p.dialect == PostgreSQL && len(parts) > 2 && parts[0] == "public" && p.isTableQualifier(parts[1]) {
 		parts = parts[1:]
 	}
 	field := &Node{Kind: Field, Text: strings.Join(parts, "."), IsQuoted: isQuoted && len(parts) == 1, Offset: start}

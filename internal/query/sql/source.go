@@ -1,6 +1,9 @@
 package sql
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Source is an item of FROM: a Table, Queries or a Join.
 type Source struct {
@@ -88,6 +91,7 @@ func (p *parser) parseSource() *Source {
 	default:
 		p.skipSchema("public")
 		source.Table = p.parseName("a table name")
+		p.tableNames = append(p.tableNames, TableName{Name: strings.ToLower(source.Table), Offset: source.Offset})
 	}
 	if p.accept("as") || p.isAtName() && !slices.Contains([]string{"left", "right", "fetch", "natural", "semi", "anti", "asof", "positional"}, p.current.keyword) {
 		source.Alias, source.ColumnAliases = p.parseName("an alias"), p.parseColumnAliases()

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/message"
 	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 var (
@@ -33,11 +34,13 @@ func DecodeLogsJSON(body []byte, options protocol.Options) (*protocol.Result, er
 
 // DecodeTracesProtobuf is the [protocol.DecodeFunc] for a protobuf ExportTraceServiceRequest.
 func DecodeTracesProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	options.Table = tenant.Spans // Their IDs identify spans in any table.
 	return tracesProtobufPool.DecodeWithSharedOverflow(body, options)
 }
 
 // DecodeTracesJSON is the [protocol.DecodeFunc] for a JSON ExportTraceServiceRequest.
 func DecodeTracesJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	options.Table = tenant.Spans
 	return tracesJSONPool.DecodeWithSharedOverflow(body, options)
 }
 

@@ -1,0 +1,27 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+)
+
+// TableName is a name in a FROM clause, in lowercase. It names a table or an item of WITH.
+type TableName struct {
+	Name   string
+	Offset int
+}
+
+// ListTableNames returns the names in all FROM clauses of a statement, in the order of the text. It needs no parameter values.
+func ListTableNames(source string, dialect Dialect) ([]TableName, error) {
+	statement, err := Parse(source, dialect)
+	if err != nil {
+		return nil, err
+	}
+	return statement.tableNames, nil
+}
+
+// isTableQualifier reports whether name, in public.name.field, is a table of the statement. Otherwise all three parts are the field's name.
+func (p *parser) isTableQualifier(name string) bool {
+	p.needsTableNames = true
+	return slices.ContainsFunc(p.knownTableNames, func(table TableName) bool { return strings.EqualFold(table.Name, name) })
+}
