@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
+)
+
+func sumUsage(ctx context.Context, t *testing.T, caller *client.Client, path string) (sum api.UsageRow) {
+	rows, err := caller.ListUsage(ctx, path, url.Values{"tenant": {"acme"}})
+	require.NoError(t, err)
+	for _, row := range rows {
+		sum.Events, sum.IngestedBytes, sum.Queries = sum.Events+row.Events, sum.IngestedBytes+row.IngestedBytes, sum.Queries+row.Queries
+		sum.StoredBytes, sum.CPUSeconds = row.StoredBytes, sum.CPUSeconds+row.CPUSeconds
+	}
+	return sum
+}
+
+func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
+	t.Parallel()
+	// With this sweep interval, only a forced compaction and a stopping query worker update the usage.
+	cluster := devclustertest.Start(t, devclustertest.Options{Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
+	ctx, urls := t.Context(), cluster.GetGatewayURLs()[:1]
+	admin := client.New(client.Config{URLs: urls, Token: devclustertest.AdminToken})
+	key := cluster.CreateTenant("acme", map[string]any{"event_id_field": "id"})
+	own, once := admin.WithToken(key), client.New(client.Config{URLs: urls, Token: key, MaxAttempts: 1})
+	runCommand := func(arguments ...string) string {
+		command := exec.CommandContext(ctx, devclustertest.GetBinary(t), arguments...)
+		command.Env = []string{"ZORVANE_URL=" + urls[0], "ZORVANE_KEY=" + key, "ZORVANE_ADMIN_TOKEN=" + devclustertest.AdminToken}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	for _, body := range []string{`{"id":1}{"id":2}`, `{"id":2}{"id":3}`} {
+		_, err := own.Ingest(ctx, client.IngestRequest{Body: []byte(body)})
+		require.NoError(t, err)
+	}
+
+	runCommand("tenant", "suspend", "acme")
+	_, err := admin.PutTenant(ctx, "acme", map[string]any{"weight": 2})
+	require.NoError(t, err)
+	_, err = once.Ingest(ctx, client.IngestRequest{Body: []byte(`{"id":4}`)})
+	require.ErrorContains(t, err, "HTTP 429, tenant_suspended")
+	_, err = once.Query(ctx, api.QueryRequest{SQL: "SELECT 1"})
+	require.ErrorContains(t, err, "HTTP 403, tenant_suspended")
+	require.NoError(t, admin.Compact(ctx))
+	files, err := admin.ListFiles(ctx, "acme", tenant.Logs)
+	require.NoError(t, err)
+	expected := api.UsageRow{Events: 3, IngestedBytes: 24} // Half of one request is a duplicate.
+	for _, file := range files.Files {
+		expected.StoredBytes += file.Size
+	}
+	require.Equal(t, expected, sumUsage(ctx, t, own, client.TenantUsagePath))
+	require.Regexp(t, `\nacme,\d+,logs,[-\d]+T00:00:00Z,\d`, runCommand("usage", "--start", "1d", "--step", "month", "-o", "csv"))
+
+	runCommand("tenant", "resume", "acme")
+	response, err := own.Query(ctx, api.QueryRequest{SQL: "SELECT sum(id) FROM logs"})
+	require.NoError(t, err)
+	require.Equal(t, "6", string(response.Rows[0][0]))
+	_, err = once.Query(ctx, api.QueryRequest{SQL: "SELECT FROM"})
+	require.Equal(t, http.StatusBadRequest, client.GetStatus(err))
+	for _, worker := range cluster.ListNodes("query-worker") {
+		cluster.SignalNode(worker.Name, syscall.SIGTERM)
+	}
+	require.Eventually(t, func() bool { return sumUsage(ctx, t, own, client.TenantUsagePath).Queries == 1 }, devclustertest.Timeout, pollInterval)
+	require.InDelta(t, response.Stats.CPUMS/1000, sumUsage(ctx, t, own, client.TenantUsagePath).CPUSeconds, 2e-6)
+
+	_, err = admin.DeleteTenant(ctx, "acme")
+	require.NoError(t, err)
+	successor := admin.WithToken(cluster.CreateTenant("acme", nil))
+	require.Zero(t, sumUsage(ctx, t, successor, client.TenantUsagePath))
+	require.Equal(t, expected.Events, sumUsage(ctx, t, admin, client.AdminUsagePath).Events)
+	require.Regexp(t, `\nacme +logs `, runCommand("tenant", "usage"))
+	_, err = successor.ListUsage(ctx, client.TenantUsagePath, url.Values{"tenant": {"other"}})
+	require.Equal(t, http.StatusForbidden, client.GetStatus(err))
+}
