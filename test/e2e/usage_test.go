@@ -63,6 +63,12 @@ func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	require.Equal(t, expected, sumUsage(ctx, t, own, client.TenantUsagePath))
 	require.Regexp(t, `\nacme,\d+,logs,[-\d]+T00:00:00Z,\d`, runCommand("usage", "--start", "1d", "--step", "month", "-o", "csv"))
 
+	spansKey, err := admin.CreateKeyWithOptions(ctx, "acme", api.CreateKeyRequest{
+		Scopes: []tenant.Scope{tenant.ScopeRead}, KeyOptions: tenant.KeyOptions{Tables: tenant.TableSet{tenant.Spans}},
+	})
+	require.NoError(t, err)
+	require.Zero(t, sumUsage(ctx, t, admin.WithToken(spansKey.Secret), client.TenantUsagePath))
+
 	runCommand("tenant", "resume", "acme")
 	response, err := own.Query(ctx, api.QueryRequest{SQL: "SELECT sum(id) FROM logs"})
 	require.NoError(t, err)
