@@ -723,7 +723,7 @@ components:
             required: [unconfirmed, backed_up]
             properties:
               unconfirmed: {type: array, items: {type: string}, description: The gateways and query workers that did not save the change within 3 s. Every other one refuses the keys.}
-              backed_up: {type: boolean, description: "False if backups are disabled, so that a restore of the metadata store could bring the keys back."}
+              backed_up: {type: boolean, description: "Always true: no restore of the metadata store brings the keys back."}
     WithheldRequests:
       description: The key has no withheld requests any more.
       content:

@@ -84,3 +84,26 @@ of every acknowledged offset would need the metastore on the ingest path, and wa
 
 Reading that code showed that claims never expired again after such a rollback. The pending tick named a position that no longer existed, and its trim
 failed before the state was stored. A diverged data partition also never reached the offset that the expiry waited for. The claim log would have filled the queue.
+
+## A mandatory log
+
+`--backup-interval 0` stopped the log, and every promise that rests on the log had a second form for that case: a stop marker and its confirmation, a marker for each removed queue node,
+pruning that spared manual backups, a check for restores without an upload, and a reply that a revocation was not backed up. At least six records in `bugs/` are of those paths. The erasure of matching events would have needed
+one more. The flag's value is now refused. Only the readers of what 0.2.0 left remain: a stop marker is a gap, and a stopped log starts again with a new backup.
+
+That also closed a hole. Before a new cluster's first flush the log has no ID, which a gateway took for disabled backups, so it created a first key without waiting.
+
+A new node could treat the reply of an old controller without a log as a success, which would keep trims going during an upgrade. It fails instead and names the flag, since a revocation would otherwise count as backed up.
+
+## One command
+
+A restore took five commands, and a copy of one file to each member, since two downloads differ.
+
+| option | verdict |
+|---|---|
+| Each member downloads the backup itself | Members would need the bucket's credentials, and would have to agree on the end of a log that an old controller may still extend |
+| The command also erases the members' disks | A typing error would destroy a running store, or the only database that has changes beyond the log |
+| **The command sends one file to members that wait with empty disks** | Chosen. The rejoin check already creates a cluster only when all members are empty and name the same origin |
+
+A member adopts a file only between two rounds of that check, so its origin never changes under a decision. It keeps the file until it serves, and the description of its source for good. A repetition reads
+those: it sends a new file unless all members have the same, and otherwise waits and finishes. It refuses another source once a member has data, or `--accept-data-loss` would finish the restore of the wrong file.

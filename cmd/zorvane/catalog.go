@@ -47,7 +47,7 @@ func (c *catalogCommand) Validate() error {
 		checkMinimum("manifest-cache-mib", c.ManifestCacheMiB, 0),
 		checkMinimum("claim-shards", c.Partitions.ClaimShards, 1),
 		checkMinimum("deduplication-window", c.Partitions.DeduplicationWindow, time.Second),
-		checkMinimum("backup-interval", c.Backups.BackupInterval, 0))
+		checkMinimum("backup-interval", c.Backups.BackupInterval, time.Second))
 }
 
 // getScrubInterval is 0 by default with one external bucket. A scrub there could only report corruption, since no second copy exists,

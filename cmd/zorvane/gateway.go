@@ -50,17 +50,16 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		m.peers.Follow(ctx)
 		appends := freshness.NewAppendLog(m.queue, m.views)
 		freshness.ListAppendedTenants.Handle(m.Mux, appends.ListTenants)
-		backups := backup.Client{RPC: m.RPC, Views: m.views, RequiresLog: true, Recovery: m.metastore.Recovery}
+		backups := backup.Client{RPC: m.RPC, Views: m.views}
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
-			Metastore:            m.metastore,
-			Views:                m.views,
-			Peers:                m.peers,
-			SyncChangeLog:        backups.Sync,
-			MarkQueueNodeRemoval: backups.MarkQueueNodeRemoval,
-			Queue:                appends,
-			Objects:              store,
-			Catalog:              catalogclient.NewClient(m.RPC, m.views.GetView),
-			Queries:              queryclient.NewClient(m.RPC, m.views.GetView),
+			Metastore:     m.metastore,
+			Views:         m.views,
+			Peers:         m.peers,
+			SyncChangeLog: backups.Sync,
+			Queue:         appends,
+			Objects:       store,
+			Catalog:       catalogclient.NewClient(m.RPC, m.views.GetView),
+			Queries:       queryclient.NewClient(m.RPC, m.views.GetView),
 		})
 	})
 }

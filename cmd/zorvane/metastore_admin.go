@@ -18,7 +18,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/verify"
@@ -29,6 +28,7 @@ type metastoreAdminCommand struct {
 	RemoveMember   metastoreRemoveMemberCommand   `cmd:"" help:"Remove a member permanently."`
 	Backup         metastoreBackupCommand         `cmd:"" help:"Copy the metadata store to the object store."`
 	ListBackups    metastoreListBackupsCommand    `cmd:"" help:"List the backups in the object store."`
+	Restore        metastoreRestoreCommand        `cmd:"" help:"Restore a backup and the changes after it on members with empty disks, and finish that restore. It can be repeated."`
 	DownloadBackup metastoreDownloadCommand       `cmd:"" help:"Write a backup and the changes after it to a file, for metastore --restore."`
 	UpdateDatabase metastoreUpdateDatabaseCommand `cmd:"" help:"Write a surviving member's database and the changes after it to a file, for metastore --restore."`
 	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
@@ -131,11 +131,11 @@ func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *meta
 	}
 	err = errNoController
 	if view.Controller != "" {
-		err = f.syncChangeLog(ctx, client, views)
+		err = f.syncChangeLog(ctx, views)
 	}
 	if errors.Is(err, errNoController) {
 		fmt.Fprintln(os.Stderr, err)
-	} else if err != nil && !errors.Is(err, recovery.ErrBackupsDisabled) {
+	} else if err != nil {
 		return fmt.Errorf("the change is in force, but a restore could undo it; repeat the command: %w", err)
 	}
 	return nil
@@ -144,7 +144,7 @@ func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *meta
 var errNoController = errors.New("no controller runs: until one does, a restore can undo this change")
 
 // syncChangeLog is [backup.Client.Sync], but returns errNoController once the leases of the controller and of all catalogs have ended.
-func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, client *metastore.Client, views *metastore.Watcher) error {
+func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, views *metastore.Watcher) error {
 	credentials, err := f.NewCredentials()
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, client *metasto
 			cancel(errNoController)
 		}
 	}()
-	err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.Recovery}.Sync(ctx)
+	err = backup.Client{RPC: rpc.NewClient(credentials), Views: views}.Sync(ctx)
 	if err != nil && errors.Is(context.Cause(ctx), errNoController) {
 		return errNoController
 	}

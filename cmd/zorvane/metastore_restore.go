@@ -3,11 +3,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +68,75 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 		fmt.Fprintf(os.Stderr, "the database has no change log, so the file lacks every change after revision %d\n", result.Revision)
 	}
 	return nil
+}
+
+type metastoreRestoreCommand struct {
+	restoreFileFlags
+	metastore.Config
+	Members        map[string]string `env:"ZORVANE_MEMBERS" required:"" mapsep:"," placeholder:"NAME=URL,..." help:"Name and internal URL of every member, as in the members' own flag."`
+	Backup         string            `env:"-" xor:"source" placeholder:"NAME" help:"Backup to restore (default: the newest)."`
+	Database       string            `env:"-" xor:"source" type:"path" placeholder:"FILE" help:"Restore this copy of a stopped member's etcd/member/snap/db instead of a backup."`
+	AcceptDataLoss bool              `env:"-" help:"Finish although the restored metadata or the queue lacks records. Acknowledged events may be lost."`
+}
+
+func (c *metastoreRestoreCommand) describeSource() string {
+	source := "the newest backup"
+	if c.Backup != "" {
+		source = "backup " + c.Backup
+	} else if c.Database != "" {
+		source = "database " + c.Database
+	}
+	if c.StopAtGap {
+		return source + " up to a gap"
+	}
+	return source
+}
+
+func (c *metastoreRestoreCommand) copySource(ctx context.Context, store *objstore.Store, output io.Writer) error {
+	if c.Database != "" {
+		database, err := os.Open(c.Database)
+		if err != nil {
+			return err
+		}
+		defer database.Close()
+		_, err = io.Copy(output, database)
+		return err
+	}
+	name := c.Backup
+	if name == "" {
+		names, err := backup.List(ctx, store)
+		if err != nil || len(names) == 0 {
+			return cmp.Or(err, fmt.Errorf("bucket %q at --object-endpoints has no backup", c.Objects.Bucket))
+		}
+		name = slices.Max(names)
+	}
+	fmt.Fprintln(os.Stderr, "restoring backup", name)
+	return backup.Download(ctx, store, name, output)
+}
+
+func (c *metastoreRestoreCommand) Run(ctx context.Context) error {
+	credentials, err := c.NewCredentials()
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "zorvane-restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	restorer := server.Restorer{RPC: rpc.NewClient(credentials), Members: c.Members, Source: c.describeSource(), CreateFile: func(ctx context.Context) (string, error) {
+		path := filepath.Join(directory, "backup")
+		return path, c.createFile(ctx, path, func(store *objstore.Store, output io.Writer) error { return c.copySource(ctx, store, output) })
+	}}
+	if err := restorer.RestoreMembers(ctx); err != nil {
+		return err
+	}
+	finish := metastoreFinishRestoreCommand{metastoreAccessFlags{c.clusterSecretFlag, c.Config}, c.Objects, c.AcceptDataLoss}
+	if err = finish.Run(ctx); errors.Is(err, backup.ErrNoRestore) {
+		fmt.Printf("the members were restored from %s before, and nothing was changed; another restore needs empty data directories\n", restorer.Source)
+		return nil
+	}
+	return err
 }
 
 type metastoreDownloadCommand struct {
@@ -139,7 +211,7 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if view.Restore.Revision == 0 {
-			return backup.ErrNoRestore
+			return cmp.Or(view.CheckNotHalted(), backup.ErrNoRestore)
 		}
 		store, err := c.openLogStore(view.Restore.LogLocation)
 		if err != nil {

@@ -15,7 +15,8 @@ func TestFlagsBelowTheirMinimumAreRefused(t *testing.T) {
 		_, err := newParser(t.Context()).Parse(strings.Fields(role + requiredFlags + flag))
 		return err
 	}
-	require.NoError(t, parseArguments("catalog", "--backup-interval=0 --scrub-interval=0"))
+	require.NoError(t, parseArguments("catalog", "--scrub-interval=0"))
+	require.ErrorContains(t, parseArguments("catalog", "--backup-interval=0"), "--backup-interval is 0s: expected at least 1s")
 	require.ErrorContains(t, parseArguments("catalog", "--deduplication-window=0"), "--deduplication-window is 0s: expected at least 1s")
 	require.ErrorContains(t, parseArguments("catalog", "--garbage-grace-period=-1s"), "--garbage-grace-period is -1s")
 	require.ErrorContains(t, parseArguments("catalog", "--claim-shards=0"), "--claim-shards is 0")

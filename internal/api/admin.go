@@ -59,7 +59,7 @@ type KeyList struct {
 type Revocation struct {
 	// Unconfirmed names the gateways and query workers that did not save the revocation in time. Every other one refuses the keys.
 	Unconfirmed []string `json:"unconfirmed"`
-	// BackedUp is false if backups are disabled, so that a restore of the metadata store could bring the keys back.
+	// BackedUp is true, except from a gateway of 0.2.0 whose cluster has no change log.
 	BackedUp bool `json:"backed_up"`
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -36,9 +35,6 @@ func CheckCopies(ctx context.Context, client recovery.Store, store *objstore.Sto
 		}
 		backups, err := client.ListBackups(ctx)
 		b, isFound := findBaseBackup(backups, log.LogState)
-		if err == nil && log.IsStopped {
-			b, isFound, err = findNewestBackup(ctx, store, backups, log.StoreRevision)
-		}
 		if err != nil || !isFound {
 			return err
 		} else if b.Name == checkedName {
@@ -64,21 +60,6 @@ func findBaseBackup(backups []recovery.Backup, log recovery.LogState) (recovery.
 	return recovery.Backup{}, false
 }
 
-// findNewestBackup returns the newest complete one of backups. It skips the record of a pruned backup that a restore has brought back.
-func findNewestBackup(ctx context.Context, store *objstore.Store, backups []recovery.Backup, storeRevision int64) (recovery.Backup, bool, error) {
-	for _, b := range slices.Backward(backups) {
-		if !b.IsComplete {
-			continue
-		} else if !clusterview.IsRestoredBetween(b.StartRevision, storeRevision) {
-			return b, true, nil
-		}
-		if stored, err := List(ctx, store); err != nil || slices.Contains(stored, b.Name) {
-			return b, err == nil, err
-		}
-	}
-	return recovery.Backup{}, false, nil
-}
-
 // copyListing has the reachable copies of the objects that a restore from one backup needs.
 type copyListing struct {
 	backup         recovery.Backup
@@ -102,11 +83,7 @@ func listCopies(ctx context.Context, store *objstore.Store, b recovery.Backup, l
 	var mutex sync.Mutex
 	_ = forEachLocation(store, func(location string) error { // A location that fails has no copies.
 		var parts []objstore.Info
-		var objects []logObject
-		var err error
-		if !log.IsStopped {
-			objects, err = listLogAt(ctx, store, location, log.ID, 0)
-		}
+		objects, err := listLogAt(ctx, store, location, log.ID, 0)
 		if err == nil {
 			err = store.List(ctx, location, objectPrefix+b.Name+"/", func(object objstore.Info) error {
 				parts = append(parts, object)
@@ -139,7 +116,7 @@ func (l *copyListing) checkCounts(copyCount int) error {
 			return fmt.Errorf("object %s has %d copies: expected %d", name, count, copyCount)
 		}
 	}
-	if end := findReplicatedEnd(l.logObjects, copyCount, l.backup.StartRevision); end < l.log.Revision && !l.log.IsStopped {
+	if end := findReplicatedEnd(l.logObjects, copyCount, l.backup.StartRevision); end < l.log.Revision {
 		return fmt.Errorf("the change log has %d copies up to revision %d: expected revision %d", copyCount, end, l.log.Revision)
 	}
 	return nil

@@ -57,21 +57,3 @@ func TestNewControllerChecksTheBackupBeforeItsFirstInterval(t *testing.T) {
 	scheduler.Go(func() { l.takeBackups(ctx, l.leadership) })
 	require.Eventually(t, func() bool { return CheckCopies(ctx, l.Metastore.Recovery, l.Store) == nil }, time.Minute, 100*time.Millisecond)
 }
-
-func TestCheckCopiesReadsTheNewestManualBackupWhileTheLogIsStopped(t *testing.T) {
-	t.Parallel()
-	ctx, l := t.Context(), startTestLog(t)
-	l.BackupInterval = 0
-	require.NoError(t, l.flush(ctx))
-	require.NoError(t, l.maintainBackups(ctx, l.leadership))
-	require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
-	name := l.createManualBackup()
-	require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
-
-	part := formatPartName(name, 0)
-	l.findBackend(part).FlipBit(part, 10)
-	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies)
-	l.findBackend(part).FlipBit(part, 10)
-	require.NoError(t, l.Store.Delete(ctx, objectPrefix+name+manifestSuffix))
-	require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies)
-}

@@ -212,11 +212,6 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardC
 	if err := f.Metastore.Recovery.AcceptRestoreLoss(ctx, found.hasLostCommits, losses, adopted); err != nil {
 		return err
 	}
-	for _, partition := range found.removedPartitions {
-		if err := f.Metastore.DiscardRestoredPartition(ctx, partition, clock.Now()); err != nil {
-			return err
-		}
-	}
 	for _, partition := range adopted {
 		partition.State = clusterview.PartitionDraining
 		if err := found.addPartition(f.readPartitionState(ctx, partition)); err != nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
@@ -120,27 +119,4 @@ func (h history) confirmAt(ctx context.Context, store *objstore.Store, location 
 		}
 	}
 	return errors.New("location " + location + " does not list the uploaded object " + own.formatName())
-}
-
-// checkNotReplaced returns nil once more locations have no marker that fences h than fenceEarlierHistories can omit.
-func (h history) checkNotReplaced(ctx context.Context, store *objstore.Store) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var missingCount atomic.Int64
-	missingCount.Store(int64(min(store.CopyCount(), len(store.Locations())-store.CopyCount()+1)))
-	markers, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) ([]historyMarker, error) {
-		markers, err := listMarkersAt(ctx, store, location, h.storageID)
-		if err == nil && missingCount.Add(-1) == 0 {
-			cancel()
-		}
-		return markers, err
-	})
-	switch {
-	case slices.ContainsFunc(markers, h.isFencedBy):
-		return errHistoryFenced
-	case missingCount.Load() > 0:
-		return fmt.Errorf("list the markers of restores: %w", err)
-	default:
-		return nil
-	}
 }

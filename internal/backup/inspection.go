@@ -27,8 +27,6 @@ type inspection struct {
 	// hasCurrentEntries is hasWholeLog, regardless of a loss that an earlier attempt accepted.
 	hasCurrentEntries bool
 	partitions        []partitionState
-	// removedPartitions were deleted after the restored revision, and their members may be gone. They are not in partitions.
-	removedPartitions []clusterview.Partition
 	// unknownReplicas has one replica of each partition that was created after the restored revision, and may have been activated.
 	unknownReplicas []queue.Replica
 	// replicasByNode has the inventory of each queue node that answered.
@@ -85,13 +83,9 @@ func (f Finisher) inspectCluster(ctx context.Context, view *clusterview.View, qu
 	if err := f.inspectPacks(ctx, found, own.storageID); err != nil {
 		return nil, err
 	}
-	partitions, err := f.inspectRemovedNodes(ctx, found, view, own.storageID)
-	if err != nil {
-		return nil, err
-	}
-	states, failures := make([]partitionState, len(partitions)), make([]error, len(partitions))
+	states, failures := make([]partitionState, len(view.Partitions)), make([]error, len(view.Partitions))
 	var group sync.WaitGroup
-	for index, partition := range partitions {
+	for index, partition := range view.Partitions {
 		group.Go(func() { states[index], failures[index] = f.readPartitionState(ctx, partition) })
 	}
 	group.Wait()

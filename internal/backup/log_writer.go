@@ -21,8 +21,6 @@ const (
 	// maxLogObjectSize is a soft limit: a revision is never split.
 	maxLogObjectSize = 8 << 20
 	flushTimeout     = time.Minute
-	// stoppedListingTimeout bounds each optional request to the bucket in a flush while backups are disabled.
-	stoppedListingTimeout = 2 * time.Second
 )
 
 var errNoBaseBackup = apierror.New(apierror.Unavailable, "backup_pending", "the backup that the change log continues is not complete yet")
@@ -47,16 +45,11 @@ type logWriter struct {
 	storageID string
 	// uploadLocations have the last object that this writer uploaded.
 	uploadLocations []string
-	// stopMarkerName is the last stop marker that this writer uploaded.
-	stopMarkerName string
 }
 
 func (w *logWriter) flush(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	if w.BackupInterval <= 0 {
-		return w.stopLog(ctx)
-	}
 	for targetRevision := int64(0); targetRevision == 0 || w.expected.Revision < max(targetRevision, w.expected.StartRevision); {
 		status, err := w.readCheckedStatus(ctx)
 		if err != nil {
@@ -78,8 +71,8 @@ func (w *logWriter) flush(ctx context.Context) error {
 	return w.confirmHistory(ctx)
 }
 
-// readStatus returns the status of a store whose log is not suspended, and sets w.storageID and w.zones.
-func (w *logWriter) readStatus(ctx context.Context) (recovery.LogStatus, error) {
+// readCheckedStatus returns the status of a store that is not suspended or known to be rolled back, and sets w.storageID and w.zones.
+func (w *logWriter) readCheckedStatus(ctx context.Context) (recovery.LogStatus, error) {
 	status, err := w.Metastore.Recovery.ReadLogStatus(ctx)
 	if err = cmp.Or(err, status.Suspension); err == nil && w.storageID == "" {
 		w.storageID, err = metastore.EnsureStorageID(ctx, struct {
@@ -90,63 +83,10 @@ func (w *logWriter) readStatus(ctx context.Context) (recovery.LogStatus, error) 
 	if err == nil {
 		err = w.updateStoreZones(ctx)
 	}
-	return status, err
-}
-
-// readCheckedStatus returns the status of a store that is not known to be rolled back.
-func (w *logWriter) readCheckedStatus(ctx context.Context) (recovery.LogStatus, error) {
-	status, err := w.readStatus(ctx)
 	if err == nil && (status.Revision == 0 || status.LogState != w.expected) {
 		err = w.newRollbackDetector().checkStatus(ctx, w.storageID, status, w.zones)
 	}
 	return status, err
-}
-
-// stopLog is flush while backups are disabled. It needs no more locations than the upload of a pack does, so it skips the
-// comparison with the log if there is no quorum of listings. It never skips the check for a restore.
-func (w *logWriter) stopLog(ctx context.Context) error {
-	status, err := w.readStatus(ctx)
-	if err != nil {
-		return err
-	}
-	listingContext, cancel := context.WithTimeout(ctx, stoppedListingTimeout)
-	defer cancel()
-	detector := w.newRollbackDetector()
-	if evidence, _ := detector.findEvidence(listingContext, w.storageID, status, w.zones); evidence != "" {
-		return detector.haltStore(ctx, status, evidence)
-	}
-	own := newHistory(w.storageID, status.StoreRevision, status.ID)
-	if err := own.checkNotReplaced(ctx, w.Store); err != nil || status.ID == "" {
-		return err
-	}
-	if status.IsStopped {
-		return w.confirmStop(ctx, status)
-	}
-	if status.Revision == 0 { // This history is about to trim what the log before the restore needs.
-		marker := historyMarker{own, markerLogged}
-		if _, err := w.Store.Put(ctx, marker.formatName(), []byte(marker.logID)); err != nil {
-			return err
-		}
-	}
-	next := status.LogState
-	next.IsStopped = true
-	if err := w.leadership.SwapLogState(ctx, status, next); err != nil {
-		return err
-	}
-	if status, err = w.Metastore.Recovery.ReadLogStatus(ctx); err == nil && status.IsStopped {
-		return w.confirmStop(ctx, status)
-	}
-	return err
-}
-
-// confirmStop sets ConfirmedStopRevision once a restore can detect that the log is stopped.
-func (w *logWriter) confirmStop(ctx context.Context, status recovery.LogStatus) error {
-	if err := w.putStopMarker(ctx, status); err != nil || status.ConfirmedStopRevision != 0 {
-		return err
-	}
-	next := status.LogState
-	next.ConfirmedStopRevision = status.GetStateRevision()
-	return w.leadership.SwapLogState(ctx, status, next)
 }
 
 // confirmHistory fails if a restore has replaced the store. See [historyMarker].

@@ -12,7 +12,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -22,7 +21,6 @@ const prunedRecordPrefix = "pruned-backups/"
 
 // prune deletes the complete backups beyond BackupCount, the spaceHolders that have a complete successor, every incomplete one that
 // cannot be in progress, and the change log before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
-// While backups are disabled, it deletes the scheduled ones, which would keep their packs indefinitely, and no other that can be restored.
 // It does nothing while garbage collection is suspended.
 func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, failedName string, spaceHolders map[string]bool) error {
 	view, err := s.Metastore.LoadView(ctx)
@@ -39,15 +37,6 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	for index, b := range slices.Backward(backups) {
 		isObsolete := false
 		switch {
-		case s.BackupInterval <= 0:
-			if isObsolete = b.IsScheduled && log.IsStopped; !isObsolete {
-				if isObsolete, err = s.resolveExpiredAttempt(ctx, b); err != nil {
-					return err
-				}
-			}
-			if !isObsolete {
-				oldestRevision = b.StartRevision
-			}
 		case !b.IsComplete && completeCount == 0 && b.Name != failedName && clusterview.IsRestoredBetween(b.StartRevision, log.StoreRevision):
 			// It may be the source of the restore, whose snapshot precedes its own completion.
 		case spaceHolders[b.Name] && completeCount > 0:
@@ -73,14 +62,11 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if err != nil {
 		return err
 	}
-	if log.IsStopped && oldestRevision == 0 {
-		oldestRevision = log.Revision + 1 // An earlier file must not count as having the whole log.
-	}
 	// A new object keeps the log from becoming empty, which a restore would take for its loss. The log's writer reports a failure.
 	syncContext, cancel := context.WithTimeout(ctx, retryDelay)
 	defer cancel()
 	minLogRevision := oldestRevision
-	if s.Sync(syncContext) != nil && !log.IsStopped { // The other deletions go on, because the bucket may be full.
+	if s.Sync(syncContext) != nil { // The other deletions go on, because the bucket may be full.
 		minLogRevision = min(oldestRevision, log.Revision)
 	}
 	deletionErr := forEachLocation(s.Store, func(location string) error {
@@ -104,19 +90,6 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 		err = errors.Join(err, leadership.DeleteRecord(ctx, record))
 	}
 	return err
-}
-
-// resolveExpiredAttempt handles a record that is incomplete after attemptTimeout, and so keeps every replaced object. It completes
-// the record if the backup has a manifest, as the source of a restore does.
-func (s *Service) resolveExpiredAttempt(ctx context.Context, b recovery.Backup) (hasFailed bool, err error) {
-	if b.IsComplete || clock.Now().Sub(b.Time).Abs() <= attemptTimeout {
-		return false, nil
-	}
-	manifests, err := listObjectNames(ctx, s.Store, objectPrefix+b.Name+manifestSuffix)
-	if err != nil || len(manifests) == 0 {
-		return err == nil, err
-	}
-	return false, s.Metastore.Recovery.CompleteBackup(ctx, b.Name)
 }
 
 // pruneHistories deletes, at one location, the logs and then the markers of the generations before that of oldest.

@@ -11,29 +11,6 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
-func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
-	ctx, l := t.Context(), startTestLog(t)
-	scheduled := l.getOnlyBackupName()
-	l.BackupInterval, l.BackupCount = 0, 3
-	require.NoError(t, l.flush(ctx))
-	manual, err := Create(ctx, l.Metastore.Recovery, l.Store, t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, l.maintainBackups(ctx, l.leadership))
-	require.Equal(t, manual, l.getOnlyBackupName())
-	require.Nil(t, l.findBackend(scheduled))
-
-	l.BackupInterval = time.Hour
-	require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
-	require.NoError(t, l.maintainBackups(ctx, l.leadership))
-	created := l.putTenant("first")
-	require.NoError(t, l.flush(ctx))
-	backups, err := l.Metastore.Recovery.ListBackups(ctx)
-	require.NoError(t, err)
-	revisions, err := l.readRevisions(backups[1].StartRevision)
-	require.NoError(t, err)
-	require.Equal(t, created, revisions["zorvane/config/tenants/first"])
-}
-
 func TestHistoriesBeforeTheOldestBackupArePruned(t *testing.T) {
 	ctx := t.Context()
 	store, backends := objstoretest.NewStore(1)

@@ -18,8 +18,6 @@ const (
 	checksPerInterval = 6
 	// firstCheckDelay is short, so that controllers that change often still take and prune backups.
 	firstCheckDelay = 10 * time.Second
-	// disabledPruneInterval is the time between prunings while backups are disabled.
-	disabledPruneInterval = 10 * time.Second
 	// attemptTimeout allows for a database of several gigabytes.
 	attemptTimeout = 30 * time.Minute
 	retryDelay     = 2 * time.Second
@@ -27,7 +25,7 @@ const (
 
 // takeBackups works until ctx ends.
 func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leadership) {
-	ticks := time.Tick(max(cmp.Or(s.BackupInterval/checksPerInterval, disabledPruneInterval), time.Millisecond))
+	ticks := time.Tick(max(s.BackupInterval/checksPerInterval, time.Millisecond))
 	defer s.isBackupFailing.Store(false)
 	firstCheck, spaceChecks := time.After(firstCheckDelay), time.Tick(spaceCheckInterval)
 	for {
@@ -65,8 +63,8 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 	if err != nil {
 		return err
 	}
-	isDue := s.BackupInterval > 0
-	if b, isFound := findBaseBackup(backups, log.LogState); isDue && isFound {
+	isDue := true
+	if b, isFound := findBaseBackup(backups, log.LogState); isFound {
 		isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || spaceHolders[b.Name] || s.hasLostCopies(ctx, b, log.LogState)
 	}
 	var failedName string

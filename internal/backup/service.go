@@ -39,13 +39,13 @@ type syncRequest struct {
 }
 
 type syncResponse struct {
-	// IsLogged is false if backups are disabled.
+	// IsLogged is false only from a controller of 0.2.0 that has --backup-interval 0.
 	IsLogged bool `cbor:"1,keyasint,omitempty"`
 }
 
 // Config holds the flags of backups.
 type Config struct {
-	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log, and deletes the scheduled ones."`
+	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store."`
 	BackupCount    uint          `default:"3" help:"Backups to keep, at least one. Objects that they name are not deleted."`
 }
 
@@ -104,9 +104,8 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 		if request.RestoreGeneration != clusterview.GetRestoreGeneration(s.Views.GetView().Revision) {
 			return nil, metaapi.ErrNotController
 		}
-		return &syncResponse{IsLogged: s.BackupInterval > 0}, s.syncAtInterval(ctx, request.Interval)
+		return &syncResponse{IsLogged: true}, s.syncAtInterval(ctx, request.Interval)
 	})
-	markRemovalProcedure.Handle(n.Mux, s.putRemovalMarker)
 	return s
 }
 
@@ -114,9 +113,20 @@ func (s *Service) newRollbackDetector() RollbackDetector {
 	return RollbackDetector{Metastore: s.Metastore, Store: s.Store, Logger: s.Logger}
 }
 
-// Sync returns nil once a restore would bring back every change of the metastore that finished before the call. If backups
-// are disabled, it only checks that the store is not halted, replaced or in an unfinished restore.
+// Sync returns nil once a restore would bring back every change of the metastore that finished before the call.
 func (s *Service) Sync(ctx context.Context) error { return s.syncAtInterval(ctx, 0) }
+
+// SyncRevision is Sync for the changes up to revision. If the log has those, it uploads nothing, so that a bucket that refuses even the log can be freed.
+func (s *Service) SyncRevision(ctx context.Context, revision int64) error {
+	isBackedUp, err := s.Metastore.Recovery.IsRevisionBackedUp(ctx, revision)
+	if err != nil {
+		return err
+	}
+	if !isBackedUp {
+		return s.Sync(ctx)
+	}
+	return s.newRollbackDetector().CheckStore(ctx)
+}
 
 // syncAtInterval is Sync, but requests no flush until interval has passed since the previous one started.
 func (s *Service) syncAtInterval(ctx context.Context, interval time.Duration) error {

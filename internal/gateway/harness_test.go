@@ -114,7 +114,7 @@ func (c *testCluster) startGateway(name string, store metastore.Config, viewPath
 	views := storeClient.WatchView(viewPath)
 	server := NewServer(n, c.config, Dependencies{
 		Metastore: storeClient, Views: views, Peers: views.ServePeers(n), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{},
-		Objects: c.objects, SyncChangeLog: c.syncChangeLog, MarkQueueNodeRemoval: func(context.Context, string) error { return nil },
+		Objects: c.objects, SyncChangeLog: c.syncChangeLog,
 	})
 	server.ingestAPI.Quotas.CallTimeout = waitTimeout // After a timeout, another gateway would start a second bucket for the tenant.
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")

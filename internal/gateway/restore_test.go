@@ -16,7 +16,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -37,7 +36,7 @@ func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
 }
 
 func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
-	for syncErr, expected := range map[error]int{metaapi.ErrNotController: http.StatusServiceUnavailable, recovery.ErrBackupsDisabled: http.StatusOK} {
+	for syncErr, expected := range map[error]int{metaapi.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusOK} {
 		c := newTestCluster(t)
 		c.startGateways(1)
 		c.createTenant("first", map[string]any{"retention": "1h"})
@@ -56,9 +55,8 @@ func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 	t.Parallel()
 	for syncErr, expectedStatuses := range map[error][]int{
-		metaapi.ErrNotController:    {http.StatusServiceUnavailable, http.StatusServiceUnavailable},
-		recovery.ErrBackupsDisabled: {http.StatusOK, http.StatusNotFound},
-		nil:                         {http.StatusOK, http.StatusNotFound},
+		metaapi.ErrNotController: {http.StatusServiceUnavailable, http.StatusServiceUnavailable},
+		nil:                      {http.StatusOK, http.StatusNotFound},
 	} {
 		c := newTestCluster(t)
 		c.startGateways(1)
@@ -81,7 +79,7 @@ func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 
 func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 	t.Parallel()
-	for syncErr, expectedKeyCount := range map[error]int{metaapi.ErrNotController: 0, recovery.ErrBackupsDisabled: 1, nil: 1} {
+	for syncErr, expectedKeyCount := range map[error]int{metaapi.ErrNotController: 0, nil: 1} {
 		c := newTestCluster(t)
 		c.startGateways(1)
 		c.createTenant("first", nil)
@@ -262,9 +260,8 @@ func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
 	keys, err := c.gateways[0].Metastore.ListKeys(t.Context(), "acme")
 	require.NoError(t, err)
 	require.Empty(t, keys)
-	for _, c.syncErr = range []error{nil, recovery.ErrBackupsDisabled} {
-		require.Equal(t, http.StatusCreated, createKey().status)
-	}
+	c.syncErr = nil
+	require.Equal(t, http.StatusCreated, createKey().status)
 }
 
 // listHookTransport calls beforeList before it sends a request for the list of tenants.

@@ -71,7 +71,7 @@ func countMarkedObjects(cluster *devclustertest.Cluster, tenantID string) (count
 func TestRetentionAndTenantDeletionRemoveEventsAndObjects(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{
 		Arguments:   []string{"--object-faults", "none"},
-		Environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms", "ZORVANE_BACKUP_INTERVAL=0", "ZORVANE_RETENTION_GRACE_PERIOD=2s"},
+		Environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms", "ZORVANE_BACKUP_INTERVAL=1s", "ZORVANE_BACKUP_COUNT=1", "ZORVANE_RETENTION_GRACE_PERIOD=2s"},
 	})
 	clients := map[string]*client.Client{}
 	for _, id := range []string{"kept", "deleted", "expired"} {

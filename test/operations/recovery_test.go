@@ -249,12 +249,13 @@ func TestRestoreFromAnEarlierDownloadIsRefusedAndDestroysNothing(t *testing.T) {
 	d.runCommand("verify", "--depth", "decode")
 }
 
-// Every partition of the backup has been replaced, and there is no change log.
+// Every partition of the backup has been replaced, and the file has none of the later changes.
 func TestForcedRestoreStoresWhatTheQueueHasAndEveryRetry(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, map[string]string{"BACKUP_INTERVAL": "0"})
+	d := startDeployment(t, nil)
 	queued, lost := d.createAccount("queued"), d.createAccount("lost")
 	d.runCommand("metastore-admin", "backup")
+	path := d.downloadBackup()
 	d.startNodes("queue-3")
 	d.drainQueueNode("queue-0")
 	lost.sendEvents(5)
@@ -264,7 +265,7 @@ func TestForcedRestoreStoresWhatTheQueueHasAndEveryRetry(t *testing.T) {
 	queued.sendEvents(5)
 
 	d.replaceDisks(metastoreNodes, "")
-	d.startMetastore("--restore", d.downloadBackup())
+	d.startMetastore("--restore", path)
 	d.requireFailure("was created after the restored revision", "metastore-admin", "finish-restore")
 	d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss")
 	for _, name := range restoreStoppedNodes {

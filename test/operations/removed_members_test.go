@@ -6,18 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// The backup names only queue nodes that were drained and removed since, and no change log records that.
+// The backup names only queue nodes that were drained and removed since.
 func TestRestoreNeedsNoRemovedQueueNode(t *testing.T) {
-	d := startSmallDeployment(t, nil, map[string]string{"BACKUP_INTERVAL": "0s"})
+	d := startSmallDeployment(t, nil, nil)
 	a := d.createAccount("acme")
 	a.sendEvents(30)
 	waitUntil(t, "the events are visible", a.checkEachEventIsVisibleOnce)
-	d.runCommand("metastore-admin", "backup")
+	backupName := strings.TrimSpace(d.runCommand("metastore-admin", "backup"))
 	d.startNodes("queue-3", "queue-4", "queue-5")
 	for _, name := range d.listNames("queue") {
 		d.runCommand("node", "drain", name)
@@ -29,22 +30,20 @@ func TestRestoreNeedsNoRemovedQueueNode(t *testing.T) {
 	}
 	d.killNodes(d.listNames("metastore", "catalog", "writer")...)
 	a.sendEvents(10) // These exist only in partitions that the backup lacks.
-	backupPath := d.downloadBackup()
 	require.NoError(t, os.RemoveAll(filepath.Join(d.directory, "metastore-0")))
-	d.startNode("metastore-0", "--restore", backupPath)
-	d.waitUntilReady("metastore-0")
-
-	_, stderr, err := runWithTimeout(t, d.newCommand("metastore-admin", "finish-restore"))
-	require.Error(t, err)
-	require.Contains(t, stderr, "removed, after the restored revision")
-	d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss")
+	d.startNode("metastore-0")
+	require.Contains(t, d.runCommand("metastore-admin", "restore", "--backup", backupName), "no acknowledged event was lost")
 	for _, name := range d.listNames("catalog", "writer") {
 		d.startNode(name)
 	}
 	a.sendEvents(10)
 	waitUntil(t, "the events are visible", a.checkEachEventIsVisibleOnce)
-	for _, name := range d.listNames("queue") {
-		waitUntil(t, name+" is removed again", func(ctx context.Context) error { return d.admin.RemoveNode(ctx, name) })
+	status, err := d.admin.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	for _, n := range status.Nodes { // The log can lack the last removal, but not the drain before it.
+		if slices.Contains(d.listNames("queue"), n.Name) {
+			waitUntil(t, n.Name+" is removed again", func(ctx context.Context) error { return d.admin.RemoveNode(ctx, n.Name) })
+		}
 	}
 }
 

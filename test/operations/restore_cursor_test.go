@@ -14,7 +14,7 @@ import (
 
 func TestCursorDoesNotEndEarlyOnAnIncompleteRestore(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, map[string]string{"BACKUP_INTERVAL": "0"})
+	d := startDeployment(t, nil)
 	a := d.createAccount("paged")
 	a.sendEvents(3)
 	require.NoError(t, d.admin.Compact(t.Context()))

@@ -258,12 +258,13 @@ func testRestore(t *testing.T, usesBulkPath bool) {
 
 func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, map[string]string{"BACKUP_INTERVAL": "0"})
+	d := startDeployment(t, nil)
 	kept, lost := d.createAccount("kept"), d.createAccount("lost")
 	kept.sendEvents(5)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	backedUpCount := d.waitUntilTrimmed()
 	backupName, path := strings.TrimSpace(d.runCommand("metastore-admin", "backup")), filepath.Join(t.TempDir(), "backup")
+	d.runCommand("metastore-admin", "download-backup", backupName, path) // The file gets none of the later changes.
 	lost.sendEvents(1)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	lostCount := d.waitUntilTrimmed() - backedUpCount // A slow append is hedged, so one request can have several records.
@@ -272,7 +273,6 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	d.replaceDisks(metastoreNodes, "")
 	kept.sendEvents(5)
 
-	d.runCommand("metastore-admin", "download-backup", backupName, path)
 	d.startMetastore("--restore", path)
 	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
 	d.requireFailure("a restore could undo it", "metastore-admin", "suspend-gc")

@@ -18,7 +18,7 @@ func (a *API) raiseClusterVersion(w http.ResponseWriter, r *http.Request) error 
 	}
 	err := a.Nodes.RaiseClusterVersion(r.Context(), request.Version)
 	if err == nil {
-		_, err = a.waitForChangeLog(r.Context(), "the version is in force, but a restore could lower it")
+		err = a.waitForChangeLog(r.Context(), "the version is in force, but a restore could lower it")
 	}
 	return a.finishChange(w, r, err)
 }

@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"context"
 	"net/http"
 	"slices"
 
@@ -27,25 +26,11 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 			"node %q is a member of partition %d: drain it and wait until it has no partition", name, view.Partitions[index].ID)
 	}
 	if n, exists := view.GetNode(name); exists && n.Role == queue.Role {
-		if err := a.logQueueNodeRemoval(r.Context(), name); err != nil {
+		if err := a.waitForChangeLog(r.Context(), "the node was not removed, because a restore could still need its disk"); err != nil {
 			return err
 		}
 	}
 	return a.finishChange(w, r, ignoreMissing(r, a.Nodes.RemoveNode(r.Context(), name)))
-}
-
-// logQueueNodeRemoval returns nil once no restore needs the node.
-func (a *API) logQueueNodeRemoval(ctx context.Context, name string) error {
-	const consequence = "the node was not removed, because a restore could still need its disk"
-	if isLogged, err := a.waitForChangeLog(ctx, consequence); isLogged || err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, changeLogTimeout)
-	defer cancel()
-	if err := a.MarkQueueNodeRemoval(ctx, name); err != nil {
-		return apierror.New(apierror.Unavailable, "not_backed_up", "%s; repeat the request: %v", consequence, err)
-	}
-	return nil
 }
 
 // finishChange replies to a call whose write returned err. It first waits until this gateway's view has the change.

@@ -3,12 +3,10 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
-	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -27,14 +25,14 @@ func (a *API) requireFinishedRestore(serve httpapi.Handler) httpapi.Handler {
 // changeLogTimeout covers an election of the controller.
 const changeLogTimeout = 8 * time.Second
 
-// waitForChangeLog waits until a restore would keep every change so far, unless backups are disabled. consequence begins its error message.
-func (a *API) waitForChangeLog(ctx context.Context, consequence string) (isLogged bool, err error) {
+// waitForChangeLog waits until a restore would keep every change so far. consequence begins its error message.
+func (a *API) waitForChangeLog(ctx context.Context, consequence string) error {
 	ctx, cancel := context.WithTimeout(ctx, changeLogTimeout)
 	defer cancel()
-	if err = a.SyncChangeLog(ctx); err != nil && !errors.Is(err, recovery.ErrBackupsDisabled) {
-		return false, apierror.New(apierror.Unavailable, "not_backed_up", "%s; repeat the request: %v", consequence, err)
+	if err := a.SyncChangeLog(ctx); err != nil {
+		return apierror.New(apierror.Unavailable, "not_backed_up", "%s; repeat the request: %v", consequence, err)
 	}
-	return err == nil, nil
+	return nil
 }
 
 // logCriticalChange is waitForChangeLog, but needs no controller if the last deletion of a tenant and raise of a retention are backed up.
@@ -50,7 +48,7 @@ func (a *API) logCriticalChange(ctx context.Context, consequence string) error {
 func (a *API) logRevision(ctx context.Context, revision int64, consequence string) error {
 	isBackedUp, err := a.Recovery.IsRevisionBackedUp(ctx, revision)
 	if err == nil && !isBackedUp {
-		_, err = a.waitForChangeLog(ctx, consequence)
+		err = a.waitForChangeLog(ctx, consequence)
 	}
 	return err
 }
@@ -69,6 +67,5 @@ const unloggedRetentionMessage = "the limits are in force, but a restore could u
 
 // logRetention returns nil once a restore would keep a tenant's retention. Reverting to a shorter one would delete events.
 func (a *API) logRetention(ctx context.Context) error {
-	_, err := a.waitForChangeLog(ctx, unloggedRetentionMessage)
-	return err
+	return a.waitForChangeLog(ctx, unloggedRetentionMessage)
 }

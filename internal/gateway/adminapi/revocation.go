@@ -32,11 +32,11 @@ func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error
 		return err
 	}
 	refreshErr := a.RefreshView(r.Context())
-	var revocation api.Revocation
+	revocation := api.Revocation{BackedUp: true}
 	var group sync.WaitGroup
 	var logErr error
 	group.Go(func() {
-		revocation.BackedUp, logErr = a.waitForChangeLog(r.Context(), "the revocation is unconfirmed: the metadata store does not have the ID now, but a restore could bring it back")
+		logErr = a.waitForChangeLog(r.Context(), "the revocation is unconfirmed: the metadata store does not have the ID now, but a restore could bring it back")
 	})
 	revocation.Unconfirmed = a.confirmRevocation(r.Context(), refreshErr == nil)
 	group.Wait()

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -39,10 +38,8 @@ type LogState struct {
 	// between the two transactions that start the log.
 	StartRevision int64 `json:"start_revision"`
 	Revision      int64 `json:"revision"`
-	// IsStopped is true while backups are disabled. Trims and deletions then do not wait for the log.
+	// IsStopped was set by release 0.2.0 with --backup-interval 0, whose trims and deletions did not wait for the log. A controller starts such a log again.
 	IsStopped bool `json:"stopped,omitempty"`
-	// ConfirmedStopRevision is the revision that set IsStopped. It is 0 until a restore can detect the stop in the bucket.
-	ConfirmedStopRevision int64 `json:"confirmed_stop_revision,omitempty"`
 	// IsReplayed marks a database file without a [clusterview.Restore] to which the whole log was applied, up to Revision.
 	IsReplayed bool `json:"replayed,omitempty"`
 	// Location is where the log of such a file was read.
@@ -59,9 +56,6 @@ type LogStatus struct {
 	// KeyRevision is the revision that stored LogState.
 	KeyRevision int64
 }
-
-// GetStateRevision returns the revision that stored LogState, ignoring the write of ConfirmedStopRevision.
-func (s LogStatus) GetStateRevision() int64 { return cmp.Or(s.ConfirmedStopRevision, s.KeyRevision) }
 
 // ReadLogStatus returns the status of the change log.
 func (c Store) ReadLogStatus(ctx context.Context) (status LogStatus, err error) {
@@ -81,9 +75,6 @@ func (c Store) ReadLogStatus(ctx context.Context) (status LogStatus, err error) 
 	}
 	return status, err
 }
-
-// ErrBackupsDisabled means that there is no change log to wait for.
-var ErrBackupsDisabled = errors.New("the controller has --backup-interval 0")
 
 var errEndOfChanges = errors.New("end of the requested changes")
 

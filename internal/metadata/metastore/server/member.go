@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,12 +36,15 @@ type member struct {
 	config                      Config
 	nodeURL, peerURL, clientURL string
 	// origin is bootstrapOrigin, the hash of the file to restore, or empty.
-	origin    string
-	disk      disk
-	rpc       *rpc.Client
-	tlsFiles  transport.TLSInfo
-	clientTLS *tls.Config
-	logger    *slog.Logger
+	origin string
+	// restoreSource is the [Restorer.Source] of the last file that the member has received, which arrives through receivedFiles.
+	restoreSource string
+	receivedFiles chan receivedFile
+	disk          disk
+	rpc           *rpc.Client
+	tlsFiles      transport.TLSInfo
+	clientTLS     *tls.Config
+	logger        *slog.Logger
 	// hasCrashed is true if the previous process ended in a panic, until the rejoin check has taken that into account.
 	hasCrashed bool
 	// wasRemoved is true once etcd has stopped because its ID was removed.
@@ -165,7 +169,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 		cancel()
 		time.Sleep(restartDelay)
 	}
-	if err := m.disk.markVerified(); err != nil {
+	if err := errors.Join(m.disk.markVerified(), os.RemoveAll(m.getDataPath(receivedFileName))); err != nil {
 		return err
 	}
 	running.isServing.Store(true)

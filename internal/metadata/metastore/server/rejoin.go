@@ -57,7 +57,7 @@ func (m *member) passRejoinCheck(ctx context.Context) (startPlan, error) {
 		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.corruption)
 	}
 	self := report{
-		Name: m.name, PeerURL: m.peerURL, Origin: m.origin,
+		Name: m.name, PeerURL: m.peerURL, Origin: m.origin, RestoreSource: m.restoreSource,
 		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.corruption != nil,
 		IsRemoved: state.lastIndex > 0 && !slices.ContainsFunc(state.members, func(m *membership.Member) bool { return uint64(m.ID) == state.memberID }),
 		ClusterID: state.clusterID, MemberID: state.memberID, Voters: mapVoterIDs(state.members),
@@ -86,6 +86,8 @@ func (m *member) passRejoinCheck(ctx context.Context) (startPlan, error) {
 		select {
 		case <-ctx.Done():
 			return startPlan{}, fmt.Errorf("%w: %w", ctx.Err(), err)
+		case received := <-m.receivedFiles:
+			received.result <- m.adoptReceivedFile(&self, received)
 		case <-time.After(interval):
 		}
 	}

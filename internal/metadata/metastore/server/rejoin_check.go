@@ -60,6 +60,8 @@ type report struct {
 	FreeTerm uint64
 	// RunID changes at each entry into the rejoin check.
 	RunID uint64
+	// RestoreSource is the [Restorer.Source] of the last file that the member has received, or empty.
+	RestoreSource string
 }
 
 func getFreeTerm(state *raftpb.HardState) uint64 {
@@ -258,7 +260,7 @@ func decideStartOrder(name string, voters []report) decision {
 	case len(running) >= majority && len(running) > len(running[0].Voters)/2 || len(waiting) == 0: // running[0] may lack the last eviction.
 		return waitBecause("%d members are electing a leader", len(running))
 	case len(lost) >= majority:
-		return waitBecause("the members %v have lost their data, so committed writes may be gone: restore the cluster with --restore", lost)
+		return waitBecause("the members %v have lost their data, so committed writes may be gone: restore the cluster with metastore-admin restore", lost)
 	}
 	// If every waiting member could bypass the newest log, that is the log of the promoted member, and the others hold the entries up to its commit index.
 	next := waiting[max(0, slices.IndexFunc(waiting, func(r report) bool { return !canElectWithout(voters[0].Name, append(slices.Clone(running), r)) }))]
@@ -285,9 +287,9 @@ func decideCreation(self report, voters []report) decision {
 	for _, r := range voters {
 		switch {
 		case r.IsDamaged:
-			return waitBecause("the disk of %s is damaged, and no member has the data: restore the cluster with --restore", r.Name)
+			return waitBecause("the disk of %s is damaged, and no member has the data: restore the cluster with metastore-admin restore", r.Name)
 		case r.LastIndex == 0 && r.Origin == "":
-			return waitBecause("no member has data, and %s was started without --bootstrap or --restore", r.Name)
+			return waitBecause("no member has data, and %s was started without --bootstrap or --restore: pass one, or run metastore-admin restore", r.Name)
 		case r.LastIndex == 0 && self.Origin != "" && r.Origin != self.Origin:
 			return waitBecause("this member would create the cluster from %q, but %s from %q", self.Origin, r.Name, r.Origin)
 		}

@@ -45,12 +45,12 @@ type testController struct {
 	stop       func()
 }
 
-func (f restoreFixture) startController(backupInterval time.Duration) testController {
+func (f restoreFixture) startController() testController {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	client := f.connect(f.members...)
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(f.t, err)
-	service := backup.NewService(nodetest.Start(f.t, "catalog", "catalog-0"), backup.Config{BackupInterval: backupInterval, BackupCount: 3},
+	service := backup.NewService(nodetest.Start(f.t, "catalog", "catalog-0"), backup.Config{BackupInterval: time.Hour, BackupCount: 3},
 		backup.Dependencies{Metastore: client, Views: client.WatchView(""), Store: f.store})
 	var group sync.WaitGroup
 	group.Go(func() { _ = service.Run(ctx, leadership) })
@@ -73,11 +73,23 @@ func (f restoreFixture) syncLog(controller testController) (err error) {
 
 // logChanges runs a controller until a backup and the change log have every change.
 func (f restoreFixture) logChanges() {
-	controller := f.startController(time.Hour)
+	controller := f.startController()
 	defer controller.stop()
 	for range 2 { // The first sync can end before the completion of its backup is logged.
 		require.NoError(f.t, f.syncLog(controller))
 	}
+}
+
+// storeStorageID does the first step of a controller, which precedes the start of the log.
+func (f restoreFixture) storeStorageID() {
+	leadership, err := f.client.Campaign(f.t.Context(), "catalog-0")
+	require.NoError(f.t, err)
+	defer leadership.Resign()
+	_, err = metastore.EnsureStorageID(f.t.Context(), struct {
+		metastore.RecordStore
+		*metastore.Leadership
+	}{f.client.RecordStore, leadership})
+	require.NoError(f.t, err)
 }
 
 func (f restoreFixture) createBackup() string {
@@ -145,7 +157,10 @@ func (f restoreFixture) replacePacks(controller testController, retained string)
 		swap.Delete = append(swap.Delete, packmeta.ReplacedObject{Object: entry.Object})
 	}
 	_, err = controller.leadership.SwapEntries(ctx, swap)
-	require.NoError(f.t, errors.Join(err, f.syncLog(controller)))
+	require.NoError(f.t, err)
+	if controller.Service != nil {
+		require.NoError(f.t, f.syncLog(controller))
+	}
 	for _, replaced := range swap.Delete {
 		if replaced.Object != retained {
 			require.NoError(f.t, f.store.Delete(ctx, replaced.Object))

@@ -2,7 +2,6 @@ package server
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +12,7 @@ import (
 
 func TestRepeatedFinishKeepsTheEntriesOfPacksThatMayReturn(t *testing.T) {
 	f := newRestoreFixture(t)
-	ctx, controller := t.Context(), f.startController(time.Hour)
+	ctx, controller := t.Context(), f.startController()
 	pack := f.replacePacks(controller, "")
 	controller.stop()
 	storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
@@ -31,7 +30,7 @@ func TestRepeatedFinishKeepsTheEntriesOfPacksThatMayReturn(t *testing.T) {
 
 func TestBackupWithoutStorageIDGetsANewRestoreGenerationForEachRestore(t *testing.T) {
 	f := newRestoreFixture(t)
-	ctx, controller := t.Context(), f.startController(time.Hour)
+	ctx, controller := t.Context(), f.startController()
 	require.NoError(t, f.syncLog(controller))
 	storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 	require.NoError(t, err)

@@ -1,8 +1,8 @@
 package server
 
 import (
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,11 +10,28 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 )
 
+// stopLog does what a controller of 0.2.0 does with --backup-interval 0. The result has no change log.
+func (f restoreFixture) stopLog() testController {
+	ctx := f.t.Context()
+	leadership, err := f.client.Campaign(ctx, "catalog-0")
+	require.NoError(f.t, err)
+	status, err := f.client.Recovery.ReadLogStatus(ctx)
+	require.NoError(f.t, err)
+	stopped := status.LogState
+	stopped.IsStopped = true
+	require.NoError(f.t, leadership.SwapLogState(ctx, status, stopped))
+	status, err = f.client.Recovery.ReadLogStatus(ctx)
+	require.NoError(f.t, err)
+	_, err = f.store.Put(ctx, fmt.Sprintf("backups/stopped-%s/%016x", status.ID, status.KeyRevision), []byte(status.ID))
+	require.NoError(f.t, err)
+	return testController{leadership: leadership}
+}
+
 func TestRestoreFromBeforeAStoppedLogNamesNoDeletedPack(t *testing.T) {
 	for name, isDownloadedBeforeStop := range map[string]bool{"downloaded before the stop": true, "downloaded after the stop": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newRestoreFixture(t)
-			ctx, controller := t.Context(), f.startController(time.Hour)
+			ctx, controller := t.Context(), f.startController()
 			retained := f.replacePacks(controller, "")
 			storageID, err := f.client.GetRecord(ctx, metaapi.StorageIDRecordName)
 			require.NoError(t, err)
@@ -24,9 +41,7 @@ func TestRestoreFromBeforeAStoppedLogNamesNoDeletedPack(t *testing.T) {
 			f.replacePacks(controller, retained)
 			controller.stop()
 			path := f.downloadBackup(manual)
-			controller = f.startController(0)
-			f.replacePacks(controller, retained)
-			controller.stop()
+			f.replacePacks(f.stopLog(), retained)
 
 			var expected []string
 			if !isDownloadedBeforeStop {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -97,25 +96,21 @@ func TestWatcherDoesNotResumeInAnotherAttemptOfARestore(t *testing.T) {
 }
 
 func TestRestoreFencesAControllerThatStillRuns(t *testing.T) {
-	for _, backupInterval := range []time.Duration{time.Hour, 0} {
-		t.Run(backupInterval.String(), func(t *testing.T) {
-			old := newRestoreFixture(t)
-			controller := old.startController(backupInterval)
-			require.NoError(t, old.syncLog(controller))
-			path := old.downloadBackup(old.createBackup())
+	old := newRestoreFixture(t)
+	controller := old.startController()
+	require.NoError(t, old.syncLog(controller))
+	path := old.downloadBackup(old.createBackup())
 
-			restored := restoreFixture{testCluster: &testCluster{t: t}, store: old.store, records: old.records}
-			restored.addMember()
-			restored.create(func(config *Config) { config.Restore = path })
-			defer restored.stop(0)
-			_, err := restored.finishRestore(true)
-			require.NoError(t, err)
+	restored := restoreFixture{testCluster: &testCluster{t: t}, store: old.store, records: old.records}
+	restored.addMember()
+	restored.create(func(config *Config) { config.Restore = path })
+	defer restored.stop(0)
+	_, err := restored.finishRestore(true)
+	require.NoError(t, err)
 
-			require.ErrorIs(t, old.syncLog(controller), metaapi.ErrRolledBack)
-			old.waitUntil("the old store is halted", func() bool { return old.loadView().CheckNotHalted() != nil })
-			restored.logChanges()
-		})
-	}
+	require.ErrorIs(t, old.syncLog(controller), metaapi.ErrRolledBack)
+	old.waitUntil("the old store is halted", func() bool { return old.loadView().CheckNotHalted() != nil })
+	restored.logChanges()
 }
 
 func TestRollbackToBeforeTheLogStartedIsDetected(t *testing.T) {
@@ -127,14 +122,12 @@ func TestRollbackToBeforeTheLogStartedIsDetected(t *testing.T) {
 				f.restoreFile(f.downloadBackup(f.createBackup()))
 				f.requireLosslessFinish()
 			} else {
-				controller := f.startController(0)
-				require.NoError(t, f.syncLog(controller))
-				controller.stop()
+				f.storeStorageID()
 			}
 			rollBack := f.saveDisk(0)
 			f.logChanges()
 			f.restartWithoutWatchers(rollBack)
-			require.ErrorIs(t, f.syncLog(f.startController(time.Hour)), metaapi.ErrRolledBack)
+			require.ErrorIs(t, f.syncLog(f.startController()), metaapi.ErrRolledBack)
 		})
 	}
 }
@@ -197,7 +190,7 @@ func TestSavedViewHaltsARolledBackStoreBeforeItIsServed(t *testing.T) {
 
 func TestRestoreNamesNoDeletedPack(t *testing.T) {
 	f := newRestoreFixture(t)
-	ctx, controller := t.Context(), f.startController(time.Hour)
+	ctx, controller := t.Context(), f.startController()
 	backedUp := f.replacePacks(controller, "")
 	name := f.createBackup()
 	f.replacePacks(controller, backedUp)
@@ -302,7 +295,7 @@ func TestRecordOfAStoppedNodeHasALeaseAfterARestoreAndADrain(t *testing.T) {
 func TestRestoreFileDoesNotGrowWithTheChangeLog(t *testing.T) {
 	const recordSize = 100 << 10
 	f := newRestoreFixture(t)
-	controller := f.startController(time.Hour)
+	controller := f.startController()
 	require.NoError(t, f.syncLog(controller))
 	name, record := f.createBackup(), metastore.StateRecord{Name: "large"}
 	for index := range byte(50) {

@@ -52,11 +52,15 @@ func newMember(n *node.Node, config Config) (*member, error) {
 		logger:    n.Logger,
 
 		evictionDelay: defaultEvictionDelay,
+		receivedFiles: make(chan receivedFile),
+	}
+	if err := m.loadReceivedFile(); err != nil {
+		return nil, err
 	}
 	var clientError, peerError, originError, tlsError error
 	m.clientURL, clientError = buildAdvertisedURL(config.ClientAdvertise, config.ClientListen, n.Host)
 	m.peerURL, peerError = buildAdvertisedURL(config.PeerAdvertise, config.PeerListen, n.Host)
-	m.origin, originError = computeOrigin(config)
+	m.origin, originError = computeOrigin(m.config)
 	m.tlsFiles, tlsError = writeTLSFiles(filepath.Join(n.DataDirectory, "tls"), n.Credentials)
 	if err := errors.Join(config.validate(n.Name), clientError, peerError, originError, tlsError); err != nil {
 		return nil, err
@@ -69,6 +73,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	rpc.HandleStream(n.Mux, copyStream, func(connection net.Conn) {
 		m.logger.Info("sent the database to a rejoining member", "error", m.sendDatabase(connection))
 	})
+	rpc.HandleStream(n.Mux, restoreStream, m.serveRestoreStream)
 	m.registerMetrics(n.Metrics)
 	n.SetReadinessCheck(func() error {
 		if running := m.running.Load(); running == nil || !running.isServing.Load() {
