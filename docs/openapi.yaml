@@ -48,7 +48,7 @@ paths:
       summary: "Store events, all or none. The decoded body has at most 32 MiB."
       tags: [ingest]
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [logs, spans, events]}}
+        - {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/TableName"}}
         - {name: time_field, in: query, description: The only field besides _time that is read as the event's time., schema: {type: string}}
         - {name: time_zone, in: query, description: "Zone of times that have none: an IANA name or an offset.", schema: {type: string, default: UTC}}
         - {name: date_order, in: query, description: How to read a date such as 01/02/2027., schema: {type: string, enum: [dmy, mdy]}}
@@ -80,7 +80,7 @@ paths:
       operationId: exportOTLPLogs
       summary: Store OTLP logs.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/Table"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -97,7 +97,7 @@ paths:
       operationId: exportOTLPTraces
       summary: Store OTLP traces.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/Table"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -114,7 +114,7 @@ paths:
       operationId: pushLoki
       summary: Store a Loki push request.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/Table"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -198,6 +198,8 @@ paths:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: start, in: query, schema: {type: string, format: date-time, description: Inclusive lower bound of _time.}}
         - {name: end, in: query, schema: {type: string, format: date-time, description: Exclusive upper bound of _time.}}
+        - {name: spans_table, in: query, schema: {type: string, default: spans}}
+        - {name: logs_table, in: query, schema: {type: string, default: logs}}
         - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}}
         - {name: min_snapshot, in: query, schema: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}}
         - {name: wait_for_ingest, in: query, schema: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}}
@@ -311,6 +313,22 @@ paths:
       responses:
         "200": {description: "The tenant's ID and UID, and the key's scopes.", content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the tables that the key may use. Any scope will do.
+      tags: [query]
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {type: object, required: [name, retention], properties: {name: {$ref: "#/components/schemas/TableName"}, retention: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/usage:
     get:
@@ -455,7 +473,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, expires_at: {type: string, format: date-time}, hash: {type: string, description: "The SHA-256, in hexadecimal, of a random secret that the client has generated. The reply then has no key."}}}}
+          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, tables: {$ref: "#/components/schemas/KeyTables"}, expires_at: {type: string, format: date-time}, hash: {type: string, description: "The SHA-256, in hexadecimal, of a random secret that the client has generated. The reply then has no key."}}}}
       responses:
         "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -565,7 +583,7 @@ paths:
       security: [{AdminToken: []}]
       parameters:
         - {$ref: "#/components/parameters/TenantID"}
-        - {name: table, in: query, schema: {type: string, enum: [logs, spans, events], default: logs}}
+        - {name: table, in: query, schema: {type: string, default: logs, description: A built-in or declared table.}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/FileList"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -701,6 +719,7 @@ components:
       in: header
       schema: {type: string}
       description: "Requests with the same key, table and decoded body are stored once."
+    Table: {name: Zorvane-Table, in: header, description: "The table that receives the events, in place of logs or spans.", schema: {$ref: "#/components/schemas/TableName"}}
     FirstAttempt:
       name: Zorvane-First-Attempt
       in: header
@@ -829,6 +848,7 @@ components:
       properties:
         id: {type: string}
         sql: {type: string, description: "The first 2,000 characters. A QueryUpdate omits it."}
+        key_tables: {$ref: "#/components/schemas/KeyTables"}
         state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
         started_at: {type: string, format: date-time}
         elapsed_ms: {type: number}
@@ -885,7 +905,7 @@ components:
     FieldsRequest:
       type: object
       properties:
-        table: {type: string, enum: [logs, spans, events], default: logs}
+        table: {type: string, default: logs, description: A built-in or declared table.}
         where: {type: string, description: An SQL predicate.}
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
@@ -913,7 +933,7 @@ components:
       properties:
         field: {type: string}
         limit: {type: integer, format: int64, minimum: 1, maximum: 1000, default: 10}
-        table: {type: string, enum: [logs, spans, events], default: logs}
+        table: {type: string, default: logs, description: A built-in or declared table.}
         where: {type: string, description: An SQL predicate.}
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
@@ -964,7 +984,7 @@ components:
     ExportRequest:
       type: object
       properties:
-        table: {type: string, enum: [logs, spans, events], default: logs}
+        table: {type: string, default: logs, description: A built-in or declared table.}
         where: {type: string, description: An SQL predicate.}
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
@@ -980,7 +1000,7 @@ components:
     TailRequest:
       type: object
       properties:
-        table: {type: string, enum: [logs, spans, events], default: logs}
+        table: {type: string, default: logs, description: A built-in or declared table.}
         where: {type: string, description: An SQL predicate.}
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
@@ -1022,7 +1042,7 @@ components:
       properties: {dashboards: {type: array, items: {$ref: "#/components/schemas/Dashboard"}}, stale: {type: boolean}}
     Limits:
       type: object
-      description: Cluster-wide limits. A reply has all of them.
+      description: Cluster-wide limits. A reply has all of them, and tables if one is declared.
       properties:
         ingest_events_per_second: {type: integer, format: int64, minimum: 1}
         ingest_burst_events: {type: integer, format: int64, minimum: 1}
@@ -1039,6 +1059,12 @@ components:
         weight: {type: number, minimum: 0.001}
         cluster_by: {type: string, description: "Up to four string fields, separated by commas, by which compaction groups events. Empty to learn them."}
         retention: {type: string, example: "720h"}
+        tables:
+          type: object
+          description: "Tables by name. An update adds tables and changes the retentions that it has, and removes nothing."
+          additionalProperties: {type: object, properties: {retention: {type: string, example: "9600h"}}}
+    TableName: {type: string, pattern: "^[a-z][a-z0-9_]{0,62}$"}
+    KeyTables: {type: array, minItems: 1, items: {$ref: "#/components/schemas/TableName"}, description: "The only tables that the key may use. Without it, the key may use all."}
     Tenant:
       type: object
       required: [id, incarnation, limits]
@@ -1048,6 +1074,7 @@ components:
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
         suspended: {type: boolean}
         limits: {$ref: "#/components/schemas/Limits"}
+        table_retentions: {type: object, additionalProperties: true, description: The replaced_retention and earlier_retention of each table that has its own retention.}
         replaced_retention:
           type: object
           description: The longest retention that an update has lowered, and the snapshot of the last such update, at which the grace period began.
@@ -1065,6 +1092,7 @@ components:
         scopes: {$ref: "#/components/schemas/Scopes"}
         name: {type: string}
         expires_at: {type: string, format: date-time}
+        tables: {$ref: "#/components/schemas/KeyTables"}
         key: {type: string, description: The secret. Only the reply that creates the key has it.}
     RunningQueryList:
       type: object

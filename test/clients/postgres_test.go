@@ -39,6 +39,7 @@ func TestPostgresClients(t *testing.T) {
 	t.Run("node-postgres", func(t *testing.T) { testNodePostgres(t, url) })
 	t.Run("JDBC", func(t *testing.T) { testJDBC(t, address, key) })
 	t.Run("Python", func(t *testing.T) { testPythonDrivers(t, url) })
+	t.Run("catalogs", func(t *testing.T) { testCatalogs(t, c, address, formatURL) })
 	t.Run("pgx", func(t *testing.T) { testPgx(t, url) })
 	for _, driver := range []string{"postgres", "pgx"} {
 		database, err := sql.Open(driver, url)
@@ -85,8 +86,8 @@ func testNodePostgres(t *testing.T, url string) {
 	require.JSONEq(t, `[{"n":"31","ratio":0.5,"failed":true,"tags":["a"],"_time":"2027-01-08T04:00:31.000Z"}]`, string(output))
 }
 
-// testJDBC needs Debian's libpostgresql-jdbc-java, libhikaricp-java and a JDK.
-func testJDBC(t *testing.T, address, key string) {
+// runJava returns the output of a program. It needs Debian's libpostgresql-jdbc-java, libhikaricp-java and a JDK.
+func runJava(t *testing.T, path, address, key string) string {
 	const directory = "/usr/share/java/"
 	jars := []string{directory + "postgresql.jar", directory + "HikariCP.jar", directory + "slf4j-api.jar", directory + "slf4j-nop.jar"}
 	for _, jar := range jars {
@@ -94,21 +95,29 @@ func testJDBC(t *testing.T, address, key string) {
 			t.Skipf("%s is not installed", jar)
 		}
 	}
-	output, err := exec.CommandContext(t.Context(), "java", "-cp", strings.Join(jars, ":"), "postgres/Query.java", "jdbc:postgresql://"+address+"/any", key).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "java", "-cp", strings.Join(jars, ":"), path, "jdbc:postgresql://"+address+"/any", key).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	const row = "Long 3, Long %s, Double 0.5, PGInterval 0 years 0 mons 0 days 0 hours 0 mins 2.0 secs, null\n"
-	require.Equal(t, strings.Repeat(fmt.Sprintf(row, "3"), 7)+strings.Replace(fmt.Sprintf(row, "1.5"), "Long 1.5", "Double 1.5", 1), string(output))
+	return string(output)
 }
 
-// testPythonDrivers needs Debian's python3-asyncpg, python3-pandas, python3-psycopg2 and python3-sqlalchemy.
-func testPythonDrivers(t *testing.T, url string) {
+func testJDBC(t *testing.T, address, key string) {
+	const row = "Long 3, Long %s, Double 0.5, PGInterval 0 years 0 mons 0 days 0 hours 0 mins 2.0 secs, null\n"
+	require.Equal(t, strings.Repeat(fmt.Sprintf(row, "3"), 7)+strings.Replace(fmt.Sprintf(row, "1.5"), "Long 1.5", "Double 1.5", 1), runJava(t, "postgres/Query.java", address, key))
+}
+
+// runPython returns the output of a program. It needs Debian's python3-asyncpg, python3-pandas, python3-psycopg2 and python3-sqlalchemy.
+func runPython(t *testing.T, path, url string) string {
 	const python = "/usr/bin/python3"
 	if exec.CommandContext(t.Context(), python, "-c", "import asyncpg, pandas, psycopg2, sqlalchemy").Run() != nil {
 		t.Skip("asyncpg, pandas, psycopg2 or sqlalchemy is not installed")
 	}
-	output, err := exec.CommandContext(t.Context(), python, "postgres/query.py", url).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), python, path, url).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.JSONEq(t, `{"pandas": [{"n": 1, "failed": true}], "asyncpg": [[2, 0.5, "café", 3], [2, 0.5, "café", 3]]}`, string(output))
+	return string(output)
+}
+
+func testPythonDrivers(t *testing.T, url string) {
+	require.JSONEq(t, `{"pandas": [{"n": 1, "failed": true}], "asyncpg": [[2, 0.5, "café", 3], [2, 0.5, "café", 3]]}`, runPython(t, "postgres/query.py", url))
 }
 
 func testPgx(t *testing.T, url string) {
@@ -162,7 +171,7 @@ func testGrafanaStatements(t *testing.T, database *sql.DB) {
 		"SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'":                                                              "",
 		`SELECT quote_ident(table_name) AS "table" FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('pg_catalog')`: "events;logs;spans;",
 		`SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns WHERE quote_ident(table_name) = 'logs';`: `_time;timestamp with time zone;` +
-			`"failed";boolean;"message";text;"n";bigint;"ratio";double precision;"tags";json;"status";bigint;"status";text;`,
+			`"failed";boolean;"message";text;"n";bigint;"ratio";double precision;"tags";json;"status";text;`,
 		`SELECT floor(extract(epoch from _time)/300)*300 AS "time", count(*) FROM logs
 			WHERE _time BETWEEN '2027-01-08T04:00:10.5Z' AND '2027-01-08T05:00:00Z' GROUP BY 1 ORDER BY 1`: "1799380800;289;1799381100;300;",
 	} {

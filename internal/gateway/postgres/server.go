@@ -22,6 +22,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 type Backend interface {
 	// Authenticate returns the ID of the tenant of an API key that may query.
 	Authenticate(ctx context.Context, key string) (tenantID string, err error)
+	// ListTables returns the tables that an API key may query.
+	ListTables(ctx context.Context, key string) ([]tenant.Table, error)
 	// Query returns a result that is charged to the tenant until release is called.
 	Query(ctx context.Context, key string, request plan.Request) (result *queryresult.Result, release func(), err error)
 }

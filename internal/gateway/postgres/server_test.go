@@ -23,12 +23,17 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const testKey = "key"
 
 // echoBackend returns no rows, and a column that is named by each parameter.
 type echoBackend struct{}
+
+func (echoBackend) ListTables(context.Context, string) ([]tenant.Table, error) {
+	return tenant.BuiltinTables[:], nil
+}
 
 func (echoBackend) Authenticate(_ context.Context, key string) (string, error) {
 	if key != testKey {

@@ -33,6 +33,14 @@ func (b *postgresBackend) Authenticate(ctx context.Context, key string) (string,
 	return caller.ID, nil
 }
 
+func (b *postgresBackend) ListTables(ctx context.Context, key string) ([]tenant.Table, error) {
+	caller, err := b.authenticator.AuthenticateCaller(ctx, key, tenant.ScopeRead)
+	if err != nil {
+		return nil, err
+	}
+	return caller.ListTables(), nil
+}
+
 func (b *postgresBackend) Query(ctx context.Context, key string, query plan.Request) (*queryresult.Result, func(), error) {
 	start, startedAt := time.Now(), clock.GetUptime()
 	caller, err := b.authenticator.AuthenticateCaller(ctx, key, tenant.ScopeRead)

@@ -105,9 +105,11 @@ func (p *parser) replaceSessionKeywords(statement *Statement) {
 }
 
 // skipSchema skips the qualifier schema, which has one object of each name.
-func (p *parser) skipSchema(schema string) {
+func (p *parser) skipSchema(schema string) (isSkipped bool) {
 	if p.dialect == PostgreSQL && strings.EqualFold(p.current.text, schema) && p.current.kind != tokenString && p.peek().keyword == "." {
 		p.advance()
 		p.advance()
+		return true
 	}
+	return false
 }

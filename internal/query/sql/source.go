@@ -1,9 +1,6 @@
 package sql
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // Source is an item of FROM: a Table, Queries or a Join.
 type Source struct {
@@ -89,9 +86,7 @@ func (p *parser) parseSource() *Source {
 		}
 		source.IsFunction, source.Queries = true, []*Statement{{Outputs: []Output{{Node: call, Name: name}}}}
 	default:
-		p.skipSchema("public")
-		source.Table = p.parseName("a table name")
-		p.tableNames = append(p.tableNames, TableName{Name: strings.ToLower(source.Table), Offset: source.Offset})
+		p.parseTableName(source)
 	}
 	if p.accept("as") || p.isAtName() && !slices.Contains([]string{"left", "right", "fetch", "natural", "semi", "anti", "asof", "positional"}, p.current.keyword) {
 		source.Alias, source.ColumnAliases = p.parseName("an alias"), p.parseColumnAliases()

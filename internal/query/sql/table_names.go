@@ -25,3 +25,15 @@ func (p *parser) isTableQualifier(name string) bool {
 	p.needsTableNames = true
 	return slices.ContainsFunc(p.knownTableNames, func(table TableName) bool { return strings.EqualFold(table.Name, name) })
 }
+
+// parseTableName reads the name of source. The schema is part of it only for information_schema, whose names a tenant's tables may have too.
+func (p *parser) parseTableName(source *Source) {
+	if p.skipSchema("information_schema") {
+		source.Alias = p.parseName("a table name")
+		source.Table = "information_schema." + source.Alias
+	} else {
+		_ = p.skipSchema("public") || p.skipSchema("pg_catalog")
+		source.Table = p.parseName("a table name")
+	}
+	p.tableNames = append(p.tableNames, TableName{Name: strings.ToLower(source.Table), Offset: source.Offset})
+}
