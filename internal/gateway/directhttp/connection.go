@@ -46,11 +46,16 @@ type connection struct {
 	// departureTimer starts detectDeparture. departureCheck counts it until it was stopped or has returned.
 	departureTimer *time.Timer
 	departureCheck sync.WaitGroup
+	// multiplexer is set once the connection serves HTTP/2.
+	multiplexer atomic.Pointer[http2Connection]
 }
 
-func (c *connection) closeIfIdle() {
+// startShutdown ends the connection if it is idle. Otherwise it ends after its requests.
+func (c *connection) startShutdown() {
 	if c.state.CompareAndSwap(stateIdle, stateClosed) {
 		_ = c.socket.Close()
+	} else if h := c.multiplexer.Load(); h != nil {
+		h.startShutdown()
 	}
 }
 
@@ -59,18 +64,29 @@ func (c *connection) serveRequests() (isTransferred bool) {
 	s, settings := c.server, c.server.httpServer
 	deadline := time.Now().Add(settings.ReadHeaderTimeout)
 	_ = c.socket.SetDeadline(deadline)
+	c.template = (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: c.socket.RemoteAddr().String()}).
+		WithContext(settings.ConnContext(context.Background(), c.socket))
 	if s.tlsConfig != nil {
 		secure, err := c.performHandshake(deadline)
 		// net/http gets the same error again. It logs that, and answers a client that has sent plain HTTP.
-		if c.stream = secure; err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
+		if c.stream = secure; err != nil {
 			return c.transferStream(secure)
+		}
+		if secure.ConnectionState().NegotiatedProtocol == "h2" {
+			c.serveHTTP2(secure)
+			return false
 		}
 	}
 	c.reader = bufio.NewReaderSize(c.stream, readBufferBytes)
-	ctx, cancel := context.WithCancel(settings.ConnContext(context.Background(), c.socket))
+	if header, err := c.peekHeader(); err != nil {
+		return false
+	} else if bytes.Equal(header, http2PrefaceHeader) {
+		c.serveHTTP2(c.reader)
+		return false
+	}
+	ctx, cancel := context.WithCancel(c.template.Context())
 	defer cancel()
-	c.cancel = cancel
-	c.template = (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: c.socket.RemoteAddr().String()}).WithContext(ctx)
+	c.cancel, c.template = cancel, c.template.WithContext(ctx)
 	for !s.isClosing() {
 		header, err := c.peekHeader()
 		if err != nil {
@@ -136,11 +152,7 @@ func (c *connection) peekHeader() ([]byte, error) {
 // serveDirectly calls the handler for the request in e, and reports whether another request may follow.
 func (c *connection) serveDirectly(e *exchange, headerBytes int) (isReusable bool) {
 	defer e.release()
-	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it so.
-			c.server.httpServer.ErrorLog.Printf("panic serving %s: %v\n%s", c.template.RemoteAddr, cause, debug.Stack())
-		}
-	}()
+	defer func() { c.logPanic(recover()) }()
 	defer c.stopDepartureCheck(e)
 	_, _ = c.reader.Discard(headerBytes)
 	_ = c.socket.SetReadDeadline(time.Now().Add(c.server.httpServer.ReadTimeout))
@@ -153,6 +165,13 @@ func (c *connection) serveDirectly(e *exchange, headerBytes int) (isReusable boo
 		time.Sleep(resetDelay)
 	}
 	return !e.reply.isLast
+}
+
+// logPanic gets the result of recover after a handler.
+func (c *connection) logPanic(cause any) {
+	if cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it so.
+		c.server.httpServer.ErrorLog.Printf("panic serving %s: %v\n%s", c.template.RemoteAddr, cause, debug.Stack())
+	}
 }
 
 // startDepartureCheck is called at the end of a request's body.

@@ -1,6 +1,6 @@
-// Package directhttp serves selected HTTP/1.1 requests without net/http's server, and delegates all others to it. Both call the same
-// handler. net/http spends a goroutine, two contexts and several kilobytes of garbage on each request, which is most of the cost of
-// a small or refused one (journal/refusals.md).
+// Package directhttp serves HTTP/2 and selected HTTP/1.1 requests without net/http's server, and delegates all others to it. Both call
+// the same handler. net/http spends a goroutine, two contexts and several kilobytes of garbage on each request, and with HTTP/2 passes
+// it between four goroutines. That is most of the cost of a small or refused one (journal/refusals.md).
 package directhttp
 
 import (
@@ -24,7 +24,7 @@ const (
 // Server accepts connections in place of an [http.Server].
 //
 // Invariants:
-//  1. net/http decides on every request that is not a plain HTTP/1.1 POST or PUT, so it alone answers malformed ones.
+//  1. net/http decides on every HTTP/1 request that is not a plain HTTP/1.1 POST or PUT, so it alone answers malformed ones.
 //  2. net/http gets a connection for one request if the header states that request's length, and otherwise for good. So a proxy that
 //     sends all kinds of requests on each connection keeps the direct path.
 type Server struct {
@@ -41,9 +41,9 @@ type Server struct {
 }
 
 // NewServer returns a server with the handler, hooks, TLS configuration and timeouts of httpServer, which the caller must not use
-// afterwards. All of them but TLSConfig and WriteTimeout must be set. The hooks receive the connections that the listener returned.
+// afterwards. All of them but TLSConfig, MaxHeaderBytes and WriteTimeout must be set. The hooks receive the connections that the listener returned.
 //
-// isDirect selects requests by their path. Their handler must not keep the request or the writer after it returns. It gets
+// isDirect selects HTTP/1.1 requests by their path. Their handler must not keep the request or the writer after it returns. It gets
 // no trailers and cannot hijack, and the request's context ends only with the connection.
 func NewServer(httpServer *http.Server, isDirect func(path string) bool) *Server {
 	s := &Server{
@@ -122,7 +122,7 @@ func (s *Server) listConnections() []*connection {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stopAccepting()
 	for _, c := range s.listConnections() {
-		c.closeIfIdle()
+		c.startShutdown()
 	}
 	if err := s.httpServer.Shutdown(ctx); err != nil {
 		return err

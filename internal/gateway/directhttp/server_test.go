@@ -41,12 +41,8 @@ func describeRequest(w http.ResponseWriter, r *http.Request) {
 }
 
 func newHTTPServer(handler http.HandlerFunc) *http.Server {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: handler, Protocols: protocols, ErrorLog: log.New(io.Discard, "", 0),
+		Handler: handler, ErrorLog: log.New(io.Discard, "", 0),
 		ReadHeaderTimeout: waitTimeout, ReadTimeout: waitTimeout, IdleTimeout: waitTimeout,
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
 	}
