@@ -30,6 +30,13 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Ingest p99 is above 300 ms."}
+      - alert: ZorvaneBulkPathFallingBack
+        expr: >-
+          sum by (instance) (rate(zorvane_gateway_bulk_requests_total{outcome!="pointer"}[5m]))
+          > 0.2 * sum by (instance) (rate(zorvane_gateway_bulk_requests_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.instance }} sends over 20% of its bulk requests through the queue, and so between zones."}
       - alert: ZorvaneTenantThrottled
         expr: sum by (tenant, reason) (rate(zorvane_gateway_tenant_throttles_total[5m])) > 0
         for: 15m

@@ -51,6 +51,18 @@ tests:
       - {series: 'zorvane_gateway_request_duration_seconds_count{route="postgres"}', values: 0+100x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname=~"ZorvaneQueriesFailing", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="a", outcome="pointer"}', values: 0+70x20}
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="a", outcome="late"}', values: 0+15x20}
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="a", outcome="bypassed"}', values: 0+15x20}
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="b", outcome="pointer"}', values: 0+95x20}
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="b", outcome="late"}', values: 0+5x20}
+      - {series: 'zorvane_gateway_bulk_requests_total{instance="c", outcome="late"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ZorvaneBulkPathFallingBack", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
   # A flush that hangs fails only after its timeout of one minute. On b, the failures end after the second.
   - interval: 15s
     input_series:

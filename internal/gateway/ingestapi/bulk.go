@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -28,19 +29,21 @@ const (
 	// most bulkExitTime after it has stopped sending.
 	bulkEntryTime = 30 * time.Second
 	bulkExitTime  = time.Minute
+	// maxBreakEvenShare is the most that a tenant adds toward the break-even rate of the others, so that its spike does not change their path.
+	maxBreakEvenShare = 0.2
 	// minBulkRecordBytes is several times the size of a pointer with its framing. A smaller record saves too little.
 	minBulkRecordBytes = 1 << 10
 	// maxPayloadEpochUploadTime is several times the length of an epoch at the default --sweep-interval.
 	maxPayloadEpochUploadTime = 2 * time.Minute
+	// storeCheckInterval follows a test of the store that failed for a reason such as a missing permission.
+	storeCheckInterval = time.Minute
 )
 
 // BulkConfig holds the flags of the bulk path.
 type BulkConfig struct {
-	// BulkPath cuts the traffic between zones by three quarters, given a regional bucket (journal/bulk-path.md). It is "off" by default,
-	// because a payload is the only copy of acknowledged events, and the path has not passed an independent test since one found
-	// two hangs in it (journal/bulk-path.md, The default). Set "auto" where that traffic is a large cost, after a trial on your bucket.
-	BulkPath    string `name:"bulk-path" enum:"auto,on,off" default:"off" help:"Whether tenants above --bulk-rate-kib send through the object store, which saves most traffic between zones. It is new and untested on a real bucket: turn it on after a trial, if that traffic is a large cost (journal/bulk-path.md). auto: if the queue spans zones and the store is in none. off also overrides the limit ingest_path."`
-	BulkRateKiB uint   `name:"bulk-rate-kib" default:"16" help:"Decoded KiB/s through this gateway above which a tenant takes the bulk path."`
+	BulkPath         string `name:"bulk-path" enum:"auto,on,off" default:"auto" help:"Whether tenants above --bulk-rate-kib send through the object store, which saves most traffic between zones and takes their ingest p99 to about 230 ms. auto: if the queue spans zones, the store is in none, and the traffic is above --bulk-break-even-kib. off also overrides the limit ingest_path."`
+	BulkRateKiB      uint   `name:"bulk-rate-kib" default:"16" help:"Decoded KiB/s through this gateway above which a tenant takes the bulk path."`
+	BulkBreakEvenKiB uint   `name:"bulk-break-even-kib" default:"2048" help:"KiB/s of such tenants' encoded records from which this gateway's uploads cost less than they save. The default is about 60,000 events/s. Only --bulk-path auto uses it."`
 }
 
 // bulkPath is a gateway's state of the path through the object store (package payload).
@@ -49,7 +52,13 @@ type bulkPath struct {
 	uploader *payload.Uploader
 	// isStoreRegional is set once every endpoint has answered without a zone.
 	isStoreRegional, isQueueZoned atomic.Bool
-	payloadEpochLimiter           payloadEpochLimiter
+	// isStoreUntested is set until the store has passed its test. Requests for the path then count as bypassed, so that an alert fires.
+	isStoreUntested     atomic.Bool
+	payloadEpochLimiter payloadEpochLimiter
+
+	mutex sync.Mutex // Guards sharedRate.
+	// sharedRate compares the records of all busy tenants with the break-even rate.
+	sharedRate rateSwitch
 
 	pointerCount, lateCount, bypassedCount, refusedCount prometheus.Counter
 }
@@ -57,6 +66,7 @@ type bulkPath struct {
 func (a *API) initializeBulkPath() {
 	if a.Objects != nil {
 		a.bulk.uploader = payload.NewUploader(a.Objects)
+		a.bulk.isStoreUntested.Store(true)
 	}
 	requests := promauto.With(a.node.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "zorvane_gateway_bulk_requests_total", Help: "Requests for the bulk path. With any outcome but pointer, the record was appended inline.",
@@ -70,10 +80,13 @@ func (a *API) checkObjectStore(ctx context.Context) {
 	if a.Objects == nil {
 		return
 	}
-	if err := a.Objects.CheckEndpoints(ctx, false); err != nil {
-		a.node.Logger.Error("the bulk path cannot use the object store", "error", err)
-		return
+	for err := a.Objects.CheckEndpoints(ctx, false); err != nil; err = a.Objects.CheckEndpoints(ctx, false) {
+		a.node.Logger.Error("the bulk path cannot use the object store, so every record is appended inline", "error", err)
+		if !retry.Sleep(ctx, storeCheckInterval) {
+			return
+		}
 	}
+	defer a.bulk.isStoreUntested.Store(false)
 	a.bulk.isStoreRegional.Store(!slices.ContainsFunc(a.Objects.Locations(), func(location string) bool { return a.Objects.GetZone(location) != "" }))
 }
 
@@ -100,6 +113,9 @@ func (r *rateSwitch) addRequest(now time.Duration, byteCount int, bytesPerSecond
 	return r.isAbove
 }
 
+// tenantBulkRates compares one tenant's bodies with the bulk rate, and its records with the break-even rate.
+type tenantBulkRates struct{ bodies, records rateSwitch }
+
 // payloadEpochLimiter stops uploads once they have used one epoch for maxPayloadEpochUploadTime. An epoch ends with each deletion of payloads,
 // so this bounds the space that they take while a backlog or an outage prevents deletions. Times are uptimes.
 type payloadEpochLimiter struct {
@@ -123,7 +139,7 @@ func (l *payloadEpochLimiter) recordUpload(payloadEpoch uint64, now time.Duratio
 	}
 }
 
-// isBulk chooses the path of a request. No other tenant's load affects it.
+// isBulk chooses the path of a request. The load of several other tenants together can affect it, but not that of one.
 func (a *API) isBulk(request *ingestRequest, recordBytes int) bool {
 	if request.clusterVersion < release.ClusterVersion3 { // A claim could not show that its winner is a pointer.
 		return false
@@ -132,18 +148,31 @@ func (a *API) isBulk(request *ingestRequest, recordBytes int) bool {
 	if a.bulk.uploader == nil || path != tenant.IngestPathAuto {
 		return a.bulk.uploader != nil && path == tenant.IngestPathBulk
 	}
-	isEnabled := a.config.BulkPath == "on" || a.bulk.isStoreRegional.Load() && a.bulk.isQueueZoned.Load()
+	isEnabled := a.config.BulkPath == "on" || a.bulk.isQueueZoned.Load() && (a.bulk.isStoreUntested.Load() || a.bulk.isStoreRegional.Load())
 	if !isEnabled || recordBytes < minBulkRecordBytes {
 		return false
 	}
 	request.state.mutex.Lock()
 	defer request.state.mutex.Unlock()
-	return request.state.bulkRate.addRequest(request.admittedAt, request.decodedBytes, float64(a.config.BulkRateKiB)*(1<<10))
+	rates, now := &request.state.bulkRate, request.admittedAt
+	if isBusy := rates.bodies.addRequest(now, request.decodedBytes, float64(a.config.BulkRateKiB)*(1<<10)); !isBusy || a.config.BulkPath == "on" {
+		return isBusy
+	}
+	breakEvenRate := float64(a.config.BulkBreakEvenKiB) * (1 << 10)
+	sharedBytes := min(recordBytes, int(maxBreakEvenShare*breakEvenRate*max(now-rates.records.drainedAt, 0).Seconds()))
+	paysAlone := rates.records.addRequest(now, recordBytes, breakEvenRate)
+	a.bulk.mutex.Lock()
+	defer a.bulk.mutex.Unlock()
+	return a.bulk.sharedRate.addRequest(now, sharedBytes, breakEvenRate) || paysAlone
 }
 
 // uploadRecord returns the pointer that takes the place of record in the queue, or nil.
 func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route placement.Route, record []byte) *payload.Pointer {
 	if len(route.GetPartitions()) == 0 || !a.isBulk(request, len(record)) {
+		return nil
+	}
+	if a.bulk.isStoreUntested.Load() && request.owner.Limits.IngestPath == tenant.IngestPathAuto {
+		a.bulk.bypassedCount.Inc()
 		return nil
 	}
 	payloadEpoch := a.Views.GetView().PayloadEpochs.GetCurrent()

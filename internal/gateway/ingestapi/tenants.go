@@ -26,7 +26,7 @@ type tenantState struct {
 
 	mutex    sync.Mutex // Guards the fields below.
 	excess   excessCounter
-	bulkRate rateSwitch
+	bulkRate tenantBulkRates
 	router   *placement.Router
 }
 
