@@ -21,10 +21,11 @@ func (s *stagedExecution) computeStage(ctx context.Context, run *execution) (*qu
 	budget := &vector.CountingBudget{Budget: run.query.Budget()}
 	defer budget.ReleaseAll()
 	var inputs []*execution
+	keptBytes := run.otherInputBytes
 	results := map[int]*queryresult.Result{}
 	for _, number := range run.plan.Input.ListStages() {
 		input := s.newStageExecution(number)
-		input.keepsGroups = run.plan.ReadsPartitions
+		input.keepsGroups, input.otherInputBytes = run.plan.ReadsPartitions, keptBytes
 		defer func() { input.exchange.close() }()
 		result, err := s.runStage(ctx, input)
 		if err == nil {
@@ -32,6 +33,9 @@ func (s *stagedExecution) computeStage(ctx context.Context, run *execution) (*qu
 		}
 		if err != nil {
 			return nil, err
+		}
+		if input.isKeptInPartitions {
+			keptBytes += input.exchange.heldBytes
 		}
 		inputs, results[number], run.dueTime = append(inputs, input), result, max(run.dueTime, input.dueTime)
 	}
@@ -92,7 +96,7 @@ func preparePartitions(ctx context.Context, inputs []*execution) (addInputFunc, 
 			if err := consumer.mergeResult(ctx, outcome); err != nil {
 				return err
 			}
-			return consumer.exchange.limitGrowth(ctx)
+			return consumer.exchange.limitGrowth(ctx, 1)
 		})
 	}, nil
 }

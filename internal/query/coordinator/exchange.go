@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
@@ -44,6 +46,8 @@ type exchange struct {
 	heldBytes, compactedBytes int64
 	// addedBytes has, by worker name, the size of the outputs since that attempt.
 	addedBytes map[string]int64
+	// hasRepeatedKeys is set once outputs were compacted.
+	hasRepeatedKeys bool
 }
 
 type heldOutput struct {
@@ -157,8 +161,9 @@ func (x *exchange) holdLocalGroups(ctx context.Context) error {
 }
 
 // limitGrowth keeps the memory of the groups near that of their distinct keys, divided by the number of workers. It is called after
-// each merged result. No task starts meanwhile, so scans cannot outrun the merges.
-func (x *exchange) limitGrowth(ctx context.Context) error {
+// each merged result. No task starts meanwhile, so scans cannot outrun the merges. finishedShare is the part of the input that the
+// results so far cover.
+func (x *exchange) limitGrowth(ctx context.Context, finishedShare float64) error {
 	if x == nil {
 		return nil
 	}
@@ -179,7 +184,7 @@ func (x *exchange) limitGrowth(ctx context.Context) error {
 	// Waiting until the outputs have doubled costs a constant for each group, but the memory may not allow it.
 	hasDoubled := x.heldBytes >= 2*x.compactedBytes && mostAddedBytes >= min(x.limits.MinCompactionBytes, memoryLimit/16)
 	if !hasDoubled && mostAddedBytes < memoryLimit/5 {
-		return nil
+		return x.checkFinalSize(finishedShare)
 	}
 	for _, isSets := range []bool{false, true} {
 		if err := x.compactOutputs(ctx, isSets); err != nil {
@@ -187,7 +192,25 @@ func (x *exchange) limitGrowth(ctx context.Context) error {
 		}
 	}
 	x.compactedBytes, x.addedBytes = x.heldBytes, nil
-	return nil
+	return x.checkFinalSize(finishedShare)
+}
+
+// checkFinalSize fails if groups whose keys hardly repeat take half of the memory that the shard has for them, and will not fit at that
+// rate. They would otherwise fill the rest one task at a time, which takes several times as long as the whole scan.
+func (x *exchange) checkFinalSize(finishedShare float64) error {
+	e := x.execution
+	memoryLimit, workerCount := e.query.GetMemoryLimit(), int64(e.healthyCount)
+	if x.hasRepeatedKeys || finishedShare >= 1 || 2*x.heldBytes < memoryLimit*workerCount-e.otherInputBytes {
+		return nil
+	}
+	// A worker's last task has its groups twice: in its table, and in its output.
+	expectedBytes := (e.otherInputBytes+int64(float64(x.heldBytes)/finishedShare))/workerCount + x.heldBytes/int64(max(len(x.outputs), 1))
+	if expectedBytes <= memoryLimit {
+		return nil
+	}
+	return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
+		"the query would need about %d bytes on each of %d workers, more than its memory limit of %d bytes (query_memory_bytes): narrow the time range or group by fewer values",
+		expectedBytes, workerCount, memoryLimit)
 }
 
 // compactOutputs replaces the sets or the states by outputs in which each key occurs once, unless few keys repeat.
@@ -196,6 +219,7 @@ func (x *exchange) compactOutputs(ctx context.Context, isSets bool) error {
 	if ratio, err := x.sampleCompaction(ctx, outputs); err != nil || ratio > 0.75 {
 		return err
 	}
+	x.hasRepeatedKeys = true
 	return x.execution.mergePartitions(ctx, worker.CompactGroups, x, x.takeOutputs(isSets), func(outcome *taskOutcome) error {
 		x.addOutputs(outcome.listOutputs())
 		return nil

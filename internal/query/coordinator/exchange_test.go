@@ -284,3 +284,20 @@ func TestShortQueryDoesNotWaitForTheLeaseOfAFrozenHolder(t *testing.T) {
 		require.Less(t, time.Since(frozenAt), 2500*time.Millisecond)
 	})
 }
+
+func TestJoinThatCannotFitIsRefusedBeforeItFillsTheMemory(t *testing.T) {
+	storage, _ := createStorage(t, slices.Repeat([]int{mediumFile}, 60)...)
+	for _, sql := range []string{
+		"SELECT count(*) FROM logs a JOIN logs b ON a.trace_id = b.padding",
+		"SELECT padding, count(*) FROM logs GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+	} {
+		request := newRequest(sql)
+		// The read rate makes each file a task.
+		request.NoCache, request.Tenant.Limits.QueryMemoryBytes, request.Tenant.Limits.QueryReadBytesPerSecond = true, 12<<20, 1<<20
+		runInSimulatedTime(t, func(t *testing.T) {
+			_, err := coordinatortest.NewCluster(storage, 2, defaultConfig).Query(t.Context(), request)
+			requireErrorCode(t, err, apierror.Invalid, queryclient.CodeMemoryLimit)
+			require.ErrorContains(t, err, "would need about")
+		})
+	}
+}

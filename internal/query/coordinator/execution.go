@@ -59,7 +59,9 @@ type execution struct {
 	// result, and isKeptInPartitions is set. Small ones are in the result, and also in keptGroups.
 	keepsGroups, isKeptInPartitions bool
 	keptGroups                      queryresult.Partial
-	stats                           queryresult.Stats
+	// otherInputBytes is the size of the groups that the earlier inputs of the same stage keep on the workers.
+	otherInputBytes int64
+	stats           queryresult.Stats
 	// indexSearch is nil unless the query has used token indexes.
 	indexSearch *indexsearch.Search
 	// neededRange holds the times that decided the result of scanFiles.

@@ -95,9 +95,11 @@ func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
 		addIntermediateFile(t, storage, tinyFile+index*largeFile)
 	}
 	const sql = "SELECT sequence FROM logs WHERE service IN ('service-3', 'absent1') ORDER BY _time DESC, sequence DESC LIMIT 2"
-	response := runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), newRequest(sql))
-	require.JSONEq(t, "[[75099],[75092]]", string(response.Result.Rows))
-	require.EqualValues(t, 2, response.Stats.FilesScanned, "the newest large file, and the tiny one beside the probe")
+	runInSimulatedTime(t, func(t *testing.T) { // A task that takes time starts further files.
+		response := runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), newRequest(sql))
+		require.JSONEq(t, "[[75099],[75092]]", string(response.Result.Rows))
+		require.EqualValues(t, 2, response.Stats.FilesScanned, "the newest large file, and the tiny one beside the probe")
+	})
 }
 
 func TestUncompactedFileGetsAFilterAfterTwoMisses(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	// rowWindowGrowth times as many rows in progress as it has finished.
 	initialRowWindow = 4096
 	rowWindowGrowth  = 8
+	// While its tasks wait for the object store, the window takes its next step early, up to maxEarlyRowWindow.
+	maxEarlyRowWindow = 4 << 20
 	// maxProbedFiles is the number of files that a probe reads in one round. A lookup that can stop early starts with that many.
 	maxProbedFiles = 64
 )
@@ -53,6 +55,9 @@ type schedule struct {
 	// probeCredit is the number of further files that may be probed. It grows with the files that needed no scan.
 	probeCredit              int64
 	finishedRows, localBytes int64
+
+	// isWidened is set from widenRowWindow until a scan finishes.
+	isWidened bool
 
 	runningCount, taskCount, skippedFileCount int
 }
@@ -155,8 +160,22 @@ func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 		return
 	}
 	s.finishedRows += sumRowCounts(task.files)
-	s.rowWindow = max(s.rowWindow, s.finishedRows*rowWindowGrowth)
+	s.rowWindow, s.isWidened = max(s.rowWindow, s.finishedRows*rowWindowGrowth), false
 	s.probeCredit += int64(len(task.files))
+}
+
+// computeWiderRowWindow returns the window that widenRowWindow would set, or 0 if that would start no file.
+func (s *schedule) computeWiderRowWindow() int64 {
+	window := min(max(s.finishedRows+s.releasedRows, initialRowWindow)*rowWindowGrowth, maxEarlyRowWindow)
+	if s.isWidened || len(s.scans.unreleased) == 0 || window <= max(s.rowWindow, s.releasedRows) {
+		return 0
+	}
+	return window
+}
+
+// widenRowWindow sets the window that the running tasks would earn. Each step otherwise waits for two or three reads in sequence.
+func (s *schedule) widenRowWindow() {
+	s.rowWindow, s.isWidened = max(s.rowWindow, s.computeWiderRowWindow()), true
 }
 
 func estimateCharge(file *catalogclient.File, isProbe bool) (byteCount int64) {

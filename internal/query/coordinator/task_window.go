@@ -36,10 +36,23 @@ type taskWindow struct {
 	// readWindow is the first byteWindow of the schedule. The finished scans have read readBytes of their finishedBytes.
 	readWindow, finishedBytes, readBytes int64
 	hasProbes                            bool
+	// totalBytes is the size of the schedule's files, and at least 1.
+	totalBytes int64
 }
 
 func newTaskWindow(schedule *schedule) *taskWindow {
-	return &taskWindow{schedule: schedule, size: maxTasks, runningCounts: make([]int, len(schedule.workerNames)), readWindow: schedule.byteWindow}
+	return &taskWindow{
+		schedule: schedule, size: maxTasks, runningCounts: make([]int, len(schedule.workerNames)), readWindow: schedule.byteWindow,
+		totalBytes: max(schedule.bytesPerWorker*int64(len(schedule.workerNames)), 1),
+	}
+}
+
+// computeScannedShare returns the share of the files' bytes that finished tasks have scanned, or 1 if tasks may skip most files.
+func (w *taskWindow) computeScannedShare() float64 {
+	if w.hasProbes || w.finishedBytes == 0 {
+		return 1
+	}
+	return float64(w.finishedBytes) / float64(w.totalBytes)
 }
 
 type windowedTask struct {

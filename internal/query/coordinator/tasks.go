@@ -8,9 +8,13 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
+
+// stallTimeout is less than one read from the object store takes, and more than most tasks do whose files are cached.
+const stallTimeout = 10 * time.Millisecond
 
 // taskOutcome is the result of the one attempt of a task that counts, and the node that ran it.
 type taskOutcome struct {
@@ -31,6 +35,19 @@ type scanOutcome struct {
 	task windowedTask
 	// workerIndex is where the task was sent first, which may differ from the schedule's choice.
 	workerIndex int
+	// cancel ends the task, and isSkipped is set if that was because the result no longer needs its files.
+	cancel    context.CancelFunc
+	isSkipped bool
+}
+
+// skipUnneededTasks cancels those of tasks that have no file in neededRange, so that the query does not wait for their reads.
+func skipUnneededTasks(tasks []*scanOutcome, neededRange plan.TimeRange) {
+	for _, outcome := range tasks {
+		if !slices.ContainsFunc(outcome.task.files, func(file catalogclient.File) bool { return neededRange.Overlaps(worker.GetTimeRange(&file)) }) {
+			outcome.isSkipped = true
+			outcome.cancel()
+		}
+	}
 }
 
 // runTasks runs all tasks of schedule, and merges their results.
@@ -42,12 +59,17 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	loads := e.tenant.loads.openAccount(schedule.workerNames)
 	defer loads.close()
 	outcomes, window := make(chan *scanOutcome, 1), newTaskWindow(schedule)
-	totalBytes := max(schedule.bytesPerWorker*int64(len(schedule.workerNames)), 1)
+	var started []*scanOutcome
 	for {
 		neededRange := e.executor.GetNeededRange()
+		if schedule.order != plan.Unordered {
+			skipUnneededTasks(started, neededRange)
+		}
 		partialTimer := e.scanProgress.publishIfDue(ctx)
 		for task, exists := window.startTask(neededRange); exists; {
-			outcome := &scanOutcome{task: task, workerIndex: task.workerIndex}
+			taskCtx, cancelTask := context.WithCancel(ctx)
+			outcome := &scanOutcome{task: task, workerIndex: task.workerIndex, cancel: cancelTask}
+			started = append(started, outcome)
 			isShortOfMemory := task.reductionCount > 0
 			if isShortOfMemory {
 				outcome.workerIndex = window.chooseWorker(e.exchange.sumHeldBytes(schedule.workerNames))
@@ -56,16 +78,16 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			window.runningCounts[outcome.workerIndex]++
 			scan := worker.Task{
 				Files: task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: task.isProbe, NoReadCache: e.request.NoReadCache,
-				LowMemory: task.isAlone, BytesPerWorker: schedule.bytesPerWorker, Hold: e.exchange.getHoldPolicy(float64(sumSizes(task.files)) / float64(totalBytes)),
+				LowMemory: task.isAlone, BytesPerWorker: schedule.bytesPerWorker, Hold: e.exchange.getHoldPolicy(float64(sumSizes(task.files)) / float64(window.totalBytes)),
 			}
 			run := func() {
-				outcome.err = e.runScan(ctx, outcome.workerIndex, scan, &outcome.taskOutcome)
+				outcome.err = e.runScan(taskCtx, outcome.workerIndex, scan, &outcome.taskOutcome)
 				select {
 				case outcomes <- outcome:
 				case <-ctx.Done():
 				}
 			}
-			if task, exists = window.startTask(neededRange); window.runningCount == 1 && partialTimer == nil {
+			if task, exists = window.startTask(neededRange); window.runningCount == 1 && partialTimer == nil && !e.canWiden(schedule) {
 				run() // No other outcome can arrive meanwhile, so the channel has room.
 			} else {
 				running.Go(run)
@@ -74,11 +96,19 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 		if window.runningCount == 0 {
 			return nil
 		}
+		var stallTimer <-chan time.Time
+		if e.canWiden(schedule) {
+			stallTimer = time.After(stallTimeout)
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-partialTimer:
+		case <-stallTimer:
+			schedule.widenRowWindow()
 		case outcome := <-outcomes:
+			outcome.cancel()
+			started = slices.DeleteFunc(started, func(other *scanOutcome) bool { return other == outcome })
 			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
 			window.runningCounts[outcome.workerIndex]--
 			if err := e.finishScan(ctx, window, outcome); err != nil {
@@ -88,12 +118,22 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	}
 }
 
+// canWiden reports whether the schedule should start further files if its tasks stall. Without a filter, those tasks fill the LIMIT.
+func (e *execution) canWiden(schedule *schedule) bool {
+	return len(e.plan.Filter) > 0 && schedule.computeWiderRowWindow() > 0
+}
+
 func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome *scanOutcome) error {
-	if isMemoryError(outcome.err) && !outcome.task.isAlone {
+	switch {
+	case outcome.err != nil && outcome.isSkipped:
+		window.finishTask(outcome.task, new(worker.Result))
+		window.schedule.skippedFileCount += len(outcome.task.files)
+		return nil
+	case isMemoryError(outcome.err) && !outcome.task.isAlone:
 		e.abandonOutcome(ctx, &outcome.taskOutcome)
 		window.retryTask(outcome.task)
 		return nil
-	} else if outcome.err != nil {
+	case outcome.err != nil:
 		return outcome.err
 	}
 	result := outcome.result
@@ -106,7 +146,7 @@ func (e *execution) finishScan(ctx context.Context, window *taskWindow, outcome 
 	if e.query.GetScanBudget().Release(result.ComputeSize()); err != nil {
 		return err
 	}
-	return e.exchange.limitGrowth(ctx)
+	return e.exchange.limitGrowth(ctx, window.computeScannedShare())
 }
 
 // abandonOutcome prepares another attempt of a task that ran out of memory. It has a result if only the coordinator had no room for that.

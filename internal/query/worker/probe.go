@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -43,4 +44,14 @@ func (s *fileScan) admitToProbe(rowGroups []int) bool {
 	}
 	s.isEager = s.reader.query.probedRowGroupCount.Add(int64(len(rowGroups))) <= maxEagerRowGroups
 	return true
+}
+
+// maxLatencyBoundFiles is the number of files on a worker up to which a query waits for round trips rather than for bytes.
+const maxLatencyBoundFiles = 8
+
+var _ scan.LatencySource = (*source)(nil)
+
+// IsLatencyBound implements scan.LatencySource. A file whose footer was cached is likely to have its filters cached, or to be searched again.
+func (s *source) IsLatencyBound() bool {
+	return !s.isSmall() && !s.isReopened.Load() && s.bytesPerWorker <= maxLatencyBoundFiles*s.file.Size
 }

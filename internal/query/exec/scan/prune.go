@@ -22,6 +22,9 @@ const (
 	maxProbesPerFile   = 64
 )
 
+// maxUnprobedRowGroups is the number of row groups that a [LatencySource] may read in place of a file's token filters.
+const maxUnprobedRowGroups = 2
+
 // pruner decides from a file's indexes whether a predicate can be true for a
 // row of a row group. It never answers no when a row matches.
 type pruner struct {
@@ -52,7 +55,7 @@ func (s *Scanner) SelectRowGroups(ctx context.Context, w *vector.Workspace, foot
 		p.isExcludedByFilter = false
 		mayMatch := s.DisableIndexes || p.mayMatchAll(s.Plan.Filter, index)
 		if mayMatch && !s.DisableIndexes && !isProbed && rowGroups[index].HasFilter {
-			isProbed = p.probeFilters(ctx, s.Plan.Filter, index, &s.Stats)
+			isProbed = s.skipsTokenFilters(&p, needed) || p.probeFilters(ctx, s.Plan.Filter, index, &s.Stats)
 			mayMatch = !isProbed || p.mayMatchAll(s.Plan.Filter, index)
 		}
 		switch {
@@ -71,6 +74,30 @@ func (s *Scanner) SelectRowGroups(ctx context.Context, w *vector.Workspace, foot
 		slices.SortFunc(selected, func(a, b int) int { return cmp.Compare(rowGroups[a].MinTime, rowGroups[b].MinTime) })
 	}
 	return selected
+}
+
+// LatencySource is implemented by a [Source] that knows when a round trip costs more than reading a few chunks.
+type LatencySource interface {
+	IsLatencyBound() bool
+}
+
+// skipsTokenFilters reports whether the footer has located the filter's values in so few row groups that reading the token filters
+// first would only delay the read of those.
+func (s *Scanner) skipsTokenFilters(p *pruner, needed plan.TimeRange) bool {
+	if source, isKnown := p.source.(LatencySource); !isKnown || !source.IsLatencyBound() {
+		return false
+	}
+	allowedCount, excludedCount := 0, 0
+	for index := 0; index < len(p.footer.RowGroups) && allowedCount <= maxUnprobedRowGroups; index++ {
+		switch {
+		case !needed.Overlaps(GetTimeRange(&p.footer.RowGroups[index])):
+		case p.mayMatchAll(s.Plan.Filter, index):
+			allowedCount++
+		default:
+			excludedCount++
+		}
+	}
+	return allowedCount <= min(maxUnprobedRowGroups, excludedCount)
 }
 
 // getConstraint returns the constraint that predicate puts directly on a stored value, or nil.
