@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// stallTimeout is how long a partition may have uncommitted records and no commit before it is moved.
-	// Its writer can hold a lease and still be cut off from the queue, the deduplicators or the object store.
+	// stallTimeout is how long a record may stay uncommitted while its partition's backlog does not shrink, before the partition is moved.
+	// Its writer can hold a lease and still lack CPU, or be cut off from the queue, the deduplicators or the object store.
 	stallTimeout = 10 * time.Second
 	// suspicionPeriod is how long a writer gets no partitions after one of its own stalled.
 	suspicionPeriod = time.Minute
@@ -29,9 +29,17 @@ type partitionLoad struct {
 	// stalledOwnerEpoch is the epoch in which the partition is stalled, or 0.
 	stalledOwnerEpoch uint64
 
-	ownerEpoch, endOffset, committedOffset uint64
-	meanRecordSize                         float64
-	lastProgress                           time.Time
+	ownerEpoch, endOffset uint64
+	meanRecordSize        float64
+	// lastProgress is replaced by the current backlog once the writer has committed all of it, or the current one is smaller.
+	lastProgress backlog
+}
+
+// backlog is the uncommitted records of a partition at one time.
+type backlog struct {
+	time        time.Time
+	endOffset   uint64
+	recordCount int64
 }
 
 // loadTracker turns successive surveys into loads. A published value is never modified.
@@ -57,7 +65,7 @@ func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.S
 		}
 		previous, isKnown := t.current.partitions[partition.ID]
 		load := previous
-		load.ownerEpoch, load.endOffset, load.committedOffset, load.stalledOwnerEpoch = partition.OwnerEpoch, status.End.Offset, committed[partition.ID].Offset, 0
+		load.ownerEpoch, load.endOffset, load.stalledOwnerEpoch = partition.OwnerEpoch, status.End.Offset, 0
 		if recordCount := status.End.Offset - status.Trimmed.Offset; recordCount > 0 {
 			load.meanRecordSize = float64(status.BacklogBytes) / float64(recordCount)
 		}
@@ -65,9 +73,12 @@ func (t *loadTracker) update(view *clusterview.View, statuses map[uint32]queue.S
 			rate := float64(load.endOffset-previous.endOffset) * load.meanRecordSize / now.Sub(t.lastUpdate).Seconds()
 			load.bytesPerSecond += smoothing * (rate - load.bytesPerSecond)
 		}
-		if !isContinuous || load.ownerEpoch != previous.ownerEpoch || load.committedOffset != previous.committedOffset || load.committedOffset >= previous.endOffset {
-			load.lastProgress = now
-		} else if now.Sub(load.lastProgress) >= stallTimeout {
+		committedOffset := committed[partition.ID].Offset
+		current := backlog{now, load.endOffset, int64(load.endOffset - committedOffset)}
+		hasProgressed := committedOffset >= load.lastProgress.endOffset || current.recordCount < load.lastProgress.recordCount
+		if !isContinuous || load.ownerEpoch != previous.ownerEpoch || hasProgressed {
+			load.lastProgress = current
+		} else if now.Sub(load.lastProgress.time) >= stallTimeout {
 			load.stalledOwnerEpoch, next.suspects[partition.Owner] = partition.OwnerEpoch, now
 		}
 		next.partitions[partition.ID] = load
