@@ -29,7 +29,7 @@ start_node() {
   mkdir -p "$directory"
   touch "$directory/running"
   while [[ -e $directory/running ]]; do
-    "$zorvane" "$role" --name "$name" --zone "$zone" --listen "0.0.0.0:$port" --advertise "$host" --data-dir "$directory/data" "$@" &
+    nice -n "${niceness:-0}" "$zorvane" "$role" --name "$name" --zone "$zone" --listen "0.0.0.0:$port" --advertise "$host" --data-dir "$directory/data" "$@" &
     echo $! >"$directory/pid"
     wait $! || sleep 1
   done >>"$OUTPUT_DIRECTORY/$name.log" 2>&1 &
@@ -58,7 +58,7 @@ start_machine() {
   gateway) start_node gateway 8438 --api-listen 0.0.0.0:8420 --api-allow-plaintext ;;
   worker) start_node query-worker 8437 ;;
   writer)
-    start_node compactor 8436
+    niceness=12 start_node compactor 8436
     for ((index = 0; index < writers_per_machine; index++)); do
       start_node writer $((9000 + index))
     done
@@ -96,7 +96,7 @@ case $action in
 start) start_machine ;;
 drive)
   "$zorvane" bench --json --url "$(format_hosts gateway http://@:8420)" --driver-index "$host_index" --driver-count "$(grep -c ' driver$' "$machines_file")" \
-    --windows mixed --late-fraction 0.002 --resend-fraction 0.001 --concurrency 20000 --check-digests --no-compact --report-interval 10s "$@" \
+    --least-requests --windows mixed --late-fraction 0.002 --resend-fraction 0.001 --concurrency 20000 --check-digests --no-compact --report-interval 10s "$@" \
     >"$OUTPUT_DIRECTORY/report.json" 2>"$OUTPUT_DIRECTORY/driver.log" &
   ;;
 stop-catalog)

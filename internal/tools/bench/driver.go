@@ -42,6 +42,8 @@ type Driver struct {
 	admin       *client.Client
 	gateways    []*client.Client
 	gatewayURLs []string
+	// inFlightCounts has the ingest attempts of each of gatewayURLs.
+	inFlightCounts []atomic.Int64
 	// monitor is nil unless config.Failover is set.
 	monitor *client.Monitor
 	// anyGateway tries each gateway once. It is nil without Config.Failover.
@@ -66,10 +68,11 @@ func NewDriver(config Config, target Target) *Driver {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1e9)+1)
 	config.CheckConcurrency = cmp.Or(config.CheckConcurrency, adminConcurrency)
 	d := &Driver{
-		config:       config,
-		gatewayURLs:  target.GatewayURLs,
-		tenantPrefix: "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
-		admin:        client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
+		config:         config,
+		gatewayURLs:    target.GatewayURLs,
+		inFlightCounts: make([]atomic.Int64, len(target.GatewayURLs)),
+		tenantPrefix:   "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
+		admin:          client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
 	}
 	if config.Failover {
 		d.monitor = client.NewMonitor(target.GatewayURLs, http.DefaultClient)

@@ -181,9 +181,17 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attem
 		gateways = r.LargestGateways
 	}
 	sendOnce := func(gatewayIndex int) error {
+		if r.config.LeastRequests {
+			inFlightCount := &r.inFlightCounts[gatewayIndex%len(r.inFlightCounts)]
+			inFlightCount.Add(1)
+			defer inFlightCount.Add(-1)
+		}
 		return r.sendAttempt(ctx, gateways[gatewayIndex%len(gateways)], t, index, attempt)
 	}
 	gatewayIndex := rand.IntN(len(r.Gateways))
+	if other := rand.IntN(len(r.Gateways)); r.config.LeastRequests && r.inFlightCounts[other].Load() < r.inFlightCounts[gatewayIndex].Load() {
+		gatewayIndex = other
+	}
 	var resend sync.WaitGroup
 	if isResent {
 		resendIndex := gatewayIndex + 1
