@@ -85,12 +85,20 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 	return running, nil
 }
 
+// buildListenURL replaces an empty host, which etcd refuses, by the wildcard address that it means in every other flag.
+func buildListenURL(address string) string {
+	if strings.HasPrefix(address, ":") {
+		return "https://0.0.0.0" + address
+	}
+	return "https://" + address
+}
+
 func (m *member) buildEtcdConfig(plan startPlan) (*embed.Config, error) {
 	config := embed.NewConfig()
 	config.Name, config.Dir = m.name, m.disk.directory
 	for target, text := range map[*[]url.URL]string{
-		&config.ListenClientUrls:    "https://" + m.config.ClientListen,
-		&config.ListenPeerUrls:      "https://" + m.config.PeerListen,
+		&config.ListenClientUrls:    buildListenURL(m.config.ClientListen),
+		&config.ListenPeerUrls:      buildListenURL(m.config.PeerListen),
 		&config.AdvertiseClientUrls: m.clientURL,
 		&config.AdvertisePeerUrls:   m.peerURL,
 		// Nothing uses this listener. With it, gRPC serves the client port natively instead of through net/http.
