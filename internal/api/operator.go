@@ -28,12 +28,15 @@ type AuditEntry struct {
 	// Request is the method and the path, and Body the start of the body.
 	Request string `json:"request"`
 	Body    string `json:"body,omitempty"`
+	// Tenant and Key name the API key that made the change. They are empty for the admin token.
+	Tenant string `json:"tenant,omitempty"`
+	Key    string `json:"key,omitempty"`
 	// Client is the address of the connection's peer.
 	Client  string `json:"client"`
 	Gateway string `json:"gateway"`
 	// Outcome is "ok", an error code, or "unknown" if the gateway failed during the change.
 	Outcome string `json:"outcome"`
-	// Created is the path of a key that the request created.
+	// Created is the path of a key or a deletion that the request created.
 	Created string `json:"created,omitempty"`
 }
 

@@ -86,14 +86,7 @@ func (c *Client) CreateKeyWithOptions(ctx context.Context, tenantID string, requ
 	if err != nil {
 		return api.Key{}, err
 	}
-	secret := tenant.GenerateSecret()
-	request.Hash = tenant.HashSecret(secret)
-	path := fmt.Sprintf("%s/keys?%s=%d", getTenantPath(tenantID), api.IncarnationParameter, owner.Incarnation)
-	key, err := callForResponse[api.Key](ctx, c, http.MethodPost, path, request)
-	if err == nil {
-		key.Secret = secret
-	}
-	return key, err
+	return c.postKey(ctx, fmt.Sprintf("%s/keys?%s=%d", getTenantPath(tenantID), api.IncarnationParameter, owner.Incarnation), request)
 }
 
 // ListKeys returns a tenant's keys without their secrets, ordered by ID.

@@ -67,9 +67,9 @@ type Executor struct {
 }
 
 type executorMetrics struct {
-	rows                    *prometheus.CounterVec
-	failedMerges            prometheus.Counter
-	readBytes, writtenBytes prometheus.Counter
+	rows                     *prometheus.CounterVec
+	failedMerges, erasedRows prometheus.Counter
+	readBytes, writtenBytes  prometheus.Counter
 }
 
 // NewExecutor returns an executor that uploads to objects under leases.
@@ -87,6 +87,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
 			failedMerges: factory.NewCounter(newOptions("failed_merges", "Merges that failed on inputs with valid checksums.")),
+			erasedRows:   factory.NewCounter(newOptions("erased_rows", "Rows that merges have dropped, because a deletion hides them.")),
 			readBytes:    factory.NewCounter(newOptions("read_bytes", "Bytes read from the object store.")),
 			writtenBytes: factory.NewCounter(newOptions("written_bytes", "Bytes of uploaded packs.")),
 		},
@@ -134,6 +135,7 @@ func (e *Executor) RunJob(ctx context.Context, job *compactorclient.Job) (*compa
 	if err != nil {
 		return nil, err
 	}
+	result.ErasedRowCounts = e.countErasedRows(merges)
 	if job.IsReclaim {
 		ctx = objstore.MarkAsReclaim(ctx)
 	}
@@ -164,7 +166,9 @@ func (e *Executor) runMerges(ctx context.Context, memory *arena, job *compactorc
 				return err
 			}
 			defer releaseSlot()
-			outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
+			if err = e.markErasedInputs(ctx, job, merge, inputs[index]); err == nil {
+				outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
+			}
 			return err
 		})
 	}
@@ -208,6 +212,7 @@ func (e *Executor) Serve(mux *http.ServeMux) {
 	compactorclient.JobProcedure.Handle(mux, e.RunJob)
 	compactorclient.ReplayProcedure.Handle(mux, e.ReplayRecord)
 	compactorclient.ReplayBatchProcedure.Handle(mux, e.ReplayBatch)
+	compactorclient.SearchProcedure.Handle(mux, e.SearchFiles)
 	compactorclient.StorageJobProcedure.Handle(mux, e.objects.ServeJob)
 	indexer.New(e.objects, e.mergeSlots.acquireSlot, e.logger).Serve(mux)
 	compactorclient.PingProcedure.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

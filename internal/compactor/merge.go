@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (e *Executor) mergeOrSplit(ctx context.Context, memory *arena, merge *compa
 	if len(inputs) == 0 {
 		return nil, nil
 	}
-	if merge.IsCopy {
+	if merge.IsCopy && inputs[0].erasedRowCount == 0 {
 		return e.copyInput(merge, inputs[0]), nil
 	}
 	outputs, err := e.mergeInputs(ctx, memory, merge, inputs)
@@ -82,7 +83,9 @@ func (e *Executor) mergeOrSplit(ctx context.Context, memory *arena, merge *compa
 		e.metrics.failedMerges.Inc()
 		e.logger.Error("merge failed; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
 	}
-	if len(inputs) == 1 {
+	if len(inputs) == 1 && inputs[0].erasedRowCount > 0 {
+		return nil, fmt.Errorf("rewrite a file of %s without its deleted rows: %w", merge.Stream, err)
+	} else if len(inputs) == 1 {
 		return e.copyInput(merge, inputs[0]), nil
 	}
 	for _, half := range [][]loadedInput{inputs[:len(inputs)/2], inputs[len(inputs)/2:]} {
@@ -106,16 +109,18 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	descriptions := make([]compactorclient.Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
 	var requestIDs segment.RequestIDSet
+	merger := e.mergers.pop()
 	for index, input := range inputs {
 		descriptions[index] = *input.Input
-		sources[index] = segment.Input{Reader: segment.Bytes(input.data), Size: input.Size, FooterSize: input.FooterSize}
-		if err := requestIDs.AddInput(ctx, sources[index]); err != nil {
+		descriptions[index].RowCount -= input.erasedRowCount
+		sources[index] = segment.Input{Reader: segment.Bytes(input.data), Size: input.Size, FooterSize: input.FooterSize, ErasedRows: input.erasedRows}
+		if err := cmp.Or(requestIDs.AddInput(ctx, sources[index]), merger.AddErasedIDs(ctx, &requestIDs, sources[index])); err != nil {
 			return nil, &segment.InputError{Index: index, Err: err}
 		}
 	}
 	total := compactorclient.DescribeOutput(merge.Stream, descriptions, false)
 
-	merger, dayRanges := e.mergers.pop(), []segment.DayRange{{First: math.MinInt64, Last: math.MaxInt64}}
+	dayRanges := []segment.DayRange{{First: math.MinInt64, Last: math.MaxInt64}}
 	if total.RowCount == 0 {
 		dayRanges = nil
 	} else if merge.Tier != packmeta.TierMinute && segment.NeedsDaySplit(total.RowCount, total.MinTime, total.MaxTime) {

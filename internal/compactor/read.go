@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -29,6 +30,9 @@ type loadedInput struct {
 	*compactorclient.Input
 	data []byte
 	err  error
+	// erasedRows has, by row group, the erasedRowCount rows that deletions hide.
+	erasedRows     map[int]batch.RowSet
+	erasedRowCount int64
 }
 
 // readRange is a byte range of one pack and the inputs in it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -23,7 +24,7 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if !replay.Record.Tenant.IsZero() && header.Tenant != replay.Record.Tenant {
 		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", header.Tenant, replay.Record.Tenant)
 	}
-	result, err := e.uploadReplayed(ctx, outputs, record)
+	result, err := e.uploadReplayed(ctx, outputs, replay.Deletions, record)
 	if err == nil {
 		result.RequestID = header.RequestID
 	}
@@ -36,18 +37,22 @@ func (e *Executor) ReplayBatch(ctx context.Context, replay *compactorclient.Repl
 	if err != nil {
 		return nil, err
 	}
-	return e.uploadReplayed(ctx, outputs, replay.Records...)
+	return e.uploadReplayed(ctx, outputs, replay.Deletions, replay.Records...)
 }
 
-// uploadReplayed uploads outputs, the files of the queue records in payloads.
-func (e *Executor) uploadReplayed(ctx context.Context, outputs []Output, payloads ...[]byte) (*compactorclient.ReplayResult, error) {
+// uploadReplayed uploads outputs, the files of the queue records in payloads, without the rows that match deletions.
+func (e *Executor) uploadReplayed(ctx context.Context, outputs []Output, deletions catalogclient.Deletions, payloads ...[]byte) (*compactorclient.ReplayResult, error) {
+	outputs, err := e.eraseReplayedRows(ctx, outputs, deletions)
+	if err != nil || len(outputs) == 0 {
+		return &compactorclient.ReplayResult{}, err
+	}
 	upload := &Upload{Pack: &packmeta.Pack{Tier: packmeta.TierWriter}}
 	for _, output := range outputs {
 		upload.addOutput(output)
 	}
 	for _, payload := range payloads {
 		header, _ := batch.DecodeHeader(payload) // encodeRecords has decoded it.
-		upload.Pack.AddIngestedBytes(0, header.GetIngestedBytes())
+		upload.AddIngestedBytes(0, header.GetIngestedBytes())
 	}
 	packs, err := e.uploadPacks(ctx, []*Upload{upload})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/erasure"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
@@ -53,6 +54,7 @@ type Entries interface {
 	maintenance.Entries
 	metering.Entries
 	indexing.Entries
+	erasure.Entries
 	GetCounts() catalogclient.Counts
 }
 
@@ -68,6 +70,7 @@ type Compactors interface {
 	quarantine.Compactors
 	maintenance.Compactors
 	indexing.Compactors
+	erasure.Compactors
 }
 
 // Dependencies are the components that a [Controller] drives.
@@ -112,6 +115,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	catalogclient.LostIndexProcedure.Handle(n.Mux, c.serveLostIndex)
 	catalogclient.ResolveWithheld.Handle(n.Mux, c.serveWithheldDecision)
 	catalogclient.UpdateUsageProcedure.Handle(n.Mux, c.serveUsageUpdate)
+	catalogclient.CreateDeletionProcedure.Handle(n.Mux, c.serveDeletion)
 	catalogclient.GetHealth.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*catalogclient.Health, error) {
 		if t := c.current.Load(); t != nil {
 			return t.getHealth(ctx), nil

@@ -39,6 +39,15 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 	return t.quarantine.ResolveWithheld(ctx, decision)
 }
 
+// serveDeletion serves [catalogclient.CreateDeletionProcedure].
+func (c *Controller) serveDeletion(ctx context.Context, request *catalogclient.DeletionRequest) (*int64, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metaapi.ErrNotController
+	}
+	return t.erasure.CreateDeletion(ctx, request)
+}
+
 // serveLostIndex serves [catalogclient.LostIndexProcedure].
 func (c *Controller) serveLostIndex(_ context.Context, lost *catalogclient.LostIndex) (*struct{}, error) {
 	t := c.current.Load()

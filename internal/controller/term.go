@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/erasure"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
 	"github.com/zorvane/zorvane/internal/controller/maintenance"
@@ -63,6 +64,7 @@ type term struct {
 	sealer     *sealing.Sealer
 	indexes    *indexing.Manager
 	usage      *metering.Recorder
+	erasure    *erasure.Manager
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
@@ -126,6 +128,10 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		GetStorageID: func(ctx context.Context) (string, error) { return metastore.EnsureStorageID(ctx, store) },
 		Metrics:      c.metrics.indexing, Logger: c.Logger,
 	})
+	t.erasure = erasure.NewManager(erasure.Dependencies{
+		Store: store, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc, Swapper: swapper, Rewriter: rewriter,
+		Repack: t.dispatcher.Repack, FindOldestOrphanLease: t.reconciler.FindOldestOrphanLease,
+	})
 	return t
 }
 
@@ -162,6 +168,7 @@ func (t *term) run() {
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.quarantine.ReplayRecords)
 	repeat("quarantine", t.SweepInterval, 1, t.quarantine.SweepPacks)
 	repeat("deferred claims", t.SweepInterval, 0, t.quarantine.ReplayDeferredClaims)
+	repeat("erasure", t.SweepInterval, 1, t.erasure.AdvanceDeletions)
 	if t.SealDelay > 0 {
 		repeat("sealing", 4*t.SweepInterval, 1, t.sealer.SealEntries) // A migration takes at most half of the time.
 	}
@@ -172,6 +179,7 @@ func (t *term) run() {
 	t.dispatcher.Run(ctx)
 	group.Wait()
 	t.quarantine.WaitForPasses()
+	t.erasure.WaitForPasses()
 }
 
 // repeatSweep runs sweep until ctx ends. It pauses for ratio times the shorter of the last two durations, so one run with

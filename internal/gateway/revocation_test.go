@@ -102,6 +102,6 @@ func TestConcurrentCreationsGiveAHashToOneTenant(t *testing.T) {
 		}
 		group.Wait()
 		require.Contains(t, errs, nil)
-		require.ErrorContains(t, errors.Join(errs...), "hash is that of a key of tenant")
+		require.ErrorContains(t, errors.Join(errs...), "hash is that of a key of another tenant")
 	}
 }

@@ -51,6 +51,9 @@ func (r *Report) countEntry(entry listedEntry) {
 		r.UsageObjectCount++
 		return
 	}
+	if entry.Tier == packmeta.TierDeletion {
+		return
+	}
 	r.EntryCount++
 	for _, s := range entry.LiveSegments {
 		r.FileCount, r.RowCount, r.ByteCount = r.FileCount+1, r.RowCount+s.RowCount, r.ByteCount+s.Size

@@ -320,7 +320,7 @@ func (v *verifier) checkCopy(ctx context.Context, entry packmeta.Entry, location
 		}
 		return "", nil
 	}
-	if entry.Tier == packmeta.TierUsage {
+	if entry.Tier > packmeta.TierManifest {
 		depth = DepthChecksum // It is no Parquet file.
 	}
 	for _, s := range entry.StoredSegments {

@@ -30,7 +30,7 @@ var layers = [][]component{
 	{{"tenant", "api"}},
 	{{"storage"}, {"queue"}, {"client"}},
 	{{"metadata", "metadata/catalog/catalogclient"}},
-	{{"ingest", "ingest/dedup/dedupclient", "ingest/writer/writerclient"}, {"query"}, {"compactor/compactorclient"}},
+	{{"ingest", "ingest/dedup/dedupclient", "ingest/writer/writerclient"}, {"query", "query/exec/scan", "query/exec/vector"}, {"compactor/compactorclient"}},
 	// The servers of the roles, and the commands. Only cmd/zorvane combines them.
 	{
 		{"gateway"},

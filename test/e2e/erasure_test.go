@@ -1,12 +1,8 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/rand"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,27 +15,16 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/test/knownbugs"
+	"github.com/zorvane/zorvane/test/storedfiles"
 )
 
-// listFilesWithText returns the paths, relative to directory, of the files that contain text.
-func listFilesWithText(directory, text string) (paths []string) {
-	_ = fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, _ error) error {
-		// A directory, or a file that was deleted during the walk, has no contents.
-		if contents, _ := os.ReadFile(filepath.Join(directory, path)); bytes.Contains(contents, []byte(text)) {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	return paths
-}
-
-func startErasureCluster(t *testing.T) *devclustertest.Cluster {
+func startErasureCluster(t *testing.T, environment ...string) *devclustertest.Cluster {
 	return devclustertest.Start(t, devclustertest.Options{
 		Arguments: []string{"--object-faults", "none"},
-		Environment: []string{
+		Environment: append([]string{
 			"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=200ms", "ZORVANE_BACKUP_INTERVAL=2s", "ZORVANE_BACKUP_COUNT=1", "ZORVANE_ERASURE_DELAY=1s",
 			"ZORVANE_BULK_PATH=on", "ZORVANE_MAX_DATA_BYTES=16777216", "ZORVANE_MAX_CLAIMS_BYTES=16777216", "ZORVANE_HISTORY_RETENTION=4s",
-		},
+		}, environment...),
 	})
 }
 
@@ -53,14 +38,14 @@ func TestDeletedTenantsEventsLeaveEveryDiskBesideALongQueryTimeout(t *testing.T)
 		require.NoError(t, err)
 	}
 	require.NoError(t, cluster.Admin.Compact(t.Context()))
-	require.NotEmpty(t, listFilesWithText(cluster.Directory, marker))
+	require.NotEmpty(t, storedfiles.ListFilesWithText(cluster.Directory, marker))
 
 	for _, id := range []string{"inline", "bulk"} {
 		_, err := cluster.Admin.DeleteTenant(t.Context(), id)
 		require.NoError(t, err)
 	}
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.Empty(collect, listFilesWithText(cluster.Directory, marker))
+		assert.Empty(collect, storedfiles.ListFilesWithText(cluster.Directory, marker))
 	}, devclustertest.Timeout, 5*pollInterval)
 	waitForLogCount(t, other, api.ReadOptions{NoCache: true, NoReadCache: true}, "1")
 }
@@ -76,7 +61,7 @@ func TestKnownBugDeletedDashboardStaysOnMetastoreDisks(t *testing.T) {
 	require.NoError(t, err)
 	var paths []string
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		paths = listFilesWithText(cluster.Directory, marker)
+		paths = storedfiles.ListFilesWithText(cluster.Directory, marker)
 		assert.False(collect, slices.ContainsFunc(paths, func(path string) bool { return !strings.Contains(path, "metastore-") }), "the backups have it: %v", paths)
 	}, devclustertest.Timeout, 5*pollInterval)
 	knownbugs.ReportResult(t, len(paths) > 0, "after the backups were pruned, these files have the dashboard: %v", paths)

@@ -2,6 +2,7 @@
 package compactorclient
 
 import (
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -16,6 +17,8 @@ type Job struct {
 	Merges []Merge
 	// IsReclaim is set if the job leaves no live segment in Packs. Its outputs may use the reserve of a full store.
 	IsReclaim bool `cbor:",omitempty"`
+	// PackRevisions has the revisions of the entries of Packs, if a merge has deletions.
+	PackRevisions []int64 `cbor:",omitempty"`
 }
 
 // Merge replaces segments of one stream with one segment, or one for each day of a backfill, plus those of time outliers.
@@ -33,6 +36,8 @@ type Merge struct {
 	Weight float64
 	// ClusterBy lists the fields that the tenant has named as keys, if any.
 	ClusterBy []string `cbor:",omitempty"`
+	// Deletions has those of the stream. The outputs lack the rows that one of them hides, also with IsCopy.
+	Deletions catalogclient.Deletions `cbor:",omitempty"`
 	Inputs    []Input
 }
 
@@ -102,6 +107,8 @@ func (j *Job) InputSize() (size int64) {
 type Result struct {
 	Packs   []*packmeta.Pack
 	Skipped []SkippedInput
+	// ErasedRowCounts has, by the index of a merge, the rows that its deletions have dropped.
+	ErasedRowCounts map[int]int64 `cbor:",omitempty"`
 }
 
 // SkippedInput is an input with no intact copy.

@@ -13,16 +13,13 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
 // Entries is the catalog's index.
 type Entries interface {
-	metastore.EntryIndex
-	GetVersion() catalogclient.Version
+	swap.Entries
 	Entries(first, last packmeta.Tier) iter.Seq[packmeta.Entry]
 }
 

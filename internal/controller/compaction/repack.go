@@ -3,6 +3,7 @@ package compaction
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -16,6 +17,24 @@ type RepackRequest struct {
 	Restored map[string][]int
 	// Moved is like Restored, but the copies are soft-deleted too.
 	Moved map[string][]int
+	// Rewritten is like Restored, for live items. Like every merge, a copy drops the rows that deletions hide.
+	Rewritten map[string][]int
+}
+
+func (r RepackRequest) isEmpty() bool {
+	return len(r.Sparse)+len(r.Restored)+len(r.Moved)+len(r.Rewritten) == 0
+}
+
+// hasRewrittenInput reports whether job has an item of r.Rewritten as an input.
+func (r RepackRequest) hasRewrittenInput(job *queuedJob) bool {
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			if _, isRewritten := slices.BinarySearch(r.Rewritten[job.Packs[input.Pack].Name], input.Item); isRewritten {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isBlockedBy reports whether job has an item of r.Restored or r.Moved as an ordinary input.
@@ -34,12 +53,23 @@ func (r RepackRequest) isBlockedBy(job *queuedJob) bool {
 
 // RequestRepack drops request if another is waiting.
 func (d *Dispatcher) RequestRepack(request RepackRequest) {
-	if len(request.Sparse)+len(request.Restored)+len(request.Moved) > 0 {
+	if !request.isEmpty() {
 		select {
 		case d.repackRequests <- request:
 		default:
 		}
 	}
+}
+
+// Repack is RequestRepack, but waits until the dispatcher can take request.
+func (d *Dispatcher) Repack(ctx context.Context, request RepackRequest) error {
+	if !request.isEmpty() {
+		select {
+		case d.repackRequests <- request:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 func (d *Dispatcher) planRepack(ctx context.Context, request RepackRequest) {
@@ -57,6 +87,25 @@ func (d *Dispatcher) planRepack(ctx context.Context, request RepackRequest) {
 	d.addPlan(ctx, d.planCopies(sparse), 0)
 	d.addPlan(ctx, d.planSoftDeletedCopies(request.Restored, false), 0)
 	d.addPlan(ctx, d.planSoftDeletedCopies(request.Moved, true), 0)
+	if len(request.Rewritten) > 0 {
+		d.planRewrites(ctx, request)
+	}
+}
+
+// planRewrites plans the copies of request.Rewritten. A paced merge that has one of those items starts at once instead.
+func (d *Dispatcher) planRewrites(ctx context.Context, request RepackRequest) {
+	for _, job := range d.queue.jobs {
+		if now := time.Now(); job.failureCount == 0 && job.readyAt.After(now) && request.hasRewrittenInput(job) {
+			job.readyAt = now
+		}
+	}
+	var entries []packmeta.Entry
+	for object, items := range request.Rewritten {
+		if entry, exists := d.Entries.GetEntry(object); exists {
+			entries = append(entries, selectRestoredItems(entry, slices.DeleteFunc(items, entry.Removed.Contains)))
+		}
+	}
+	d.addPlan(ctx, d.planCopies(entries), 0)
 }
 
 func (d *Dispatcher) planCopies(entries []packmeta.Entry) planner.Plan {

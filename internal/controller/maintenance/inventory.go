@@ -34,6 +34,9 @@ type Reconciler struct {
 
 	inventoryRun  singleflight.Group
 	lastInventory atomic.Pointer[inventorySummary]
+	// needsOrphanReport makes the next complete inventory replace lastOrphanReport.
+	needsOrphanReport atomic.Bool
+	lastOrphanReport  atomic.Pointer[orphanReport]
 	// repairedZones has the zone of each location that was reachable when repairUnrecorded last succeeded. It is nil
 	// from a sign of a lost disk or copy, or a change of those locations or zones, until it succeeds again.
 	repairedZones map[string]string
@@ -86,6 +89,7 @@ func selectSuccessful(inventories []*inventory) []*inventory {
 // reconcileObjects lists every location, repairs lost copies, and deletes start markers and orphans. Only
 // startInventory calls it, so calls do not overlap.
 func (r *Reconciler) reconcileObjects(ctx context.Context) error {
+	startTime := time.Now()
 	references, err := r.References.LoadReferences(ctx) // The listings must contain every object of its snapshot.
 	if err != nil {
 		return err
@@ -117,7 +121,7 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 	summary.refreshAt = time.Now().Add(max(r.computePause(listingDuration), minInventoryPause))
 	summary.retryAt = time.Now().Add(max(listingDuration, minInventoryPause))
 	r.lastInventory.Store(&summary)
-	return errors.Join(append(errs, r.deleteOrphans(ctx, inventories))...)
+	return errors.Join(append(errs, r.deleteOrphans(ctx, startTime, inventories))...)
 }
 
 // listLocations returns the inventory of each location, and the time that its requests took.
@@ -168,10 +172,12 @@ func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, refer
 	return err
 }
 
-func (r *Reconciler) deleteOrphans(ctx context.Context, inventories []*inventory) error {
+// deleteOrphans takes the time before which inventories were not listed.
+func (r *Reconciler) deleteOrphans(ctx context.Context, startTime time.Time, inventories []*inventory) error {
 	if err := r.checkOwnership(ctx, inventories); err != nil {
 		return err
 	}
+	locationCount := len(inventories)
 	inventories = selectSuccessful(inventories)
 	var unreferenced []string
 	for _, listing := range inventories {
@@ -202,5 +208,8 @@ func (r *Reconciler) deleteOrphans(ctx context.Context, inventories []*inventory
 		}
 		errs = append(errs, err, r.Objects.EraseDeleted(ctx, listing.location, filterOrphans(listing.deleted)))
 	}
-	return errors.Join(errs...)
+	if err := errors.Join(errs...); err != nil || len(inventories) < locationCount {
+		return err
+	}
+	return r.reportOrphans(ctx, startTime, unreferenced, allOrphans)
 }

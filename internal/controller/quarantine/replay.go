@@ -15,10 +15,12 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -167,23 +169,28 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 		return err
 	}
 	if len(replay.Data) == 0 {
-		return m.replaceQuarantined([]quarantinedItem{q}, nil, nil)
+		return m.replaceQuarantined([]quarantinedItem{q}, nil, nil, nil)
 	}
+	listCopies := func(requestID [16]byte) []quarantinedItem {
+		if !isExclusive || requestID == [16]byte{} {
+			return nil
+		}
+		return slices.DeleteFunc(m.listQuarantined(), func(other quarantinedItem) bool { return other.getPointerRequestID() != requestID })
+	}
+	// A deletion that covers an unreadable pointer also covers the retry that takes its place.
+	header, _ := batch.DecodeHeader(replay.Data) // The compactor reports a malformed record.
+	replay.Deletions = m.listDeletions(append([]quarantinedItem{q}, listCopies(header.RequestID)...))
 	result, err := m.Compactors.ReplayRecord(ctx, compactorURL, replay)
 	if err != nil {
 		return err
 	}
-	var copies []quarantinedItem
-	if isExclusive && result.RequestID != [16]byte{} {
-		copies = slices.DeleteFunc(m.listQuarantined(), func(other quarantinedItem) bool { return other.getPointerRequestID() != result.RequestID })
-	}
-	return m.replaceQuarantined([]quarantinedItem{q}, result.Pack, copies)
+	return m.replaceQuarantined([]quarantinedItem{q}, result.Pack, listCopies(result.RequestID), replay.Deletions)
 }
 
 // replaceQuarantined removes items, which are of one pack, and their unreadable copies, and adds pack unless that is nil. It changes
 // nothing if one of items is gone, since pack has its rows. It returns only once the swap is applied or never will be, because a delayed
-// one would break the exclusion of the next replay.
-func (m *Manager) replaceQuarantined(items []quarantinedItem, pack *packmeta.Pack, copies []quarantinedItem) error {
+// one would break the exclusion of the next replay. applied has the deletions whose rows pack lacks.
+func (m *Manager) replaceQuarantined(items []quarantinedItem, pack *packmeta.Pack, copies []quarantinedItem, applied catalogclient.Deletions) error {
 	for backoff := (retry.Backoff{}); ; {
 		err := m.Swapper.Commit(m.lifetime, func(builder *swap.Builder) error {
 			entry, exists := builder.GetEntry(items[0].entry.Object)
@@ -195,6 +202,7 @@ func (m *Manager) replaceQuarantined(items []quarantinedItem, pack *packmeta.Pac
 			}
 			if pack != nil {
 				builder.AddPack(pack, nil)
+				return m.checkDeletionsApplied(slices.Concat(items, copies), applied)
 			}
 			return nil
 		})

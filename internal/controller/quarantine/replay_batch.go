@@ -103,7 +103,7 @@ func (m *Manager) storeBatch(ctx context.Context, compactorURL string, items []q
 		return err
 	}
 	var decided []quarantinedItem
-	replay := &compactorclient.ReplayBatch{}
+	replay := &compactorclient.ReplayBatch{Deletions: m.listDeletions(items)}
 	for index, result := range results {
 		if result.IsDecided {
 			decided = append(decided, items[index])
@@ -121,5 +121,5 @@ func (m *Manager) storeBatch(ctx context.Context, compactorURL string, items []q
 			return err
 		}
 	}
-	return m.replaceQuarantined(decided, uploaded.Pack, nil)
+	return m.replaceQuarantined(decided, uploaded.Pack, nil, replay.Deletions)
 }

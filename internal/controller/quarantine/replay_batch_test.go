@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestBatchesHoldOnePackAndReasonFromClusterVersion3On(t *testing.T) {
@@ -33,9 +34,12 @@ func TestBatchesHoldOnePackAndReasonFromClusterVersion3On(t *testing.T) {
 	require.Len(t, planBatches(items, release.ClusterVersion3-1), len(items))
 }
 
+// index renames the interface, whose method Entries an embedded field of that name would hide.
+type index = Entries
+
 // singleEntryStore has one entry, and records swaps without applying them.
 type singleEntryStore struct {
-	swap.Entries
+	index
 	entry packmeta.Entry
 	swaps []*packmeta.Swap
 }
@@ -43,6 +47,8 @@ type singleEntryStore struct {
 func (s *singleEntryStore) GetEntry(object string) (packmeta.Entry, bool) {
 	return s.entry, object == s.entry.Object
 }
+
+func (s *singleEntryStore) ListDeletions(tenant.Ref) []packmeta.Entry { return nil }
 
 func (s *singleEntryStore) GetVersion() catalogclient.Version { return catalogclient.Version{} }
 
@@ -56,14 +62,17 @@ func (s *singleEntryStore) SwapEntries(_ context.Context, change *packmeta.Swap)
 func TestBatchIsNotCommittedIfOneOfItsRecordsHasLeftThePack(t *testing.T) {
 	t.Parallel()
 	store := &singleEntryStore{entry: packmeta.Entry{Pack: &packmeta.Pack{Object: "source", Quarantined: make([]packmeta.QuarantinedRecord, 3)}}}
-	items := []quarantinedItem{{entry: store.entry, item: 0}, {entry: store.entry, item: 1}, {entry: store.entry, item: 2}}
-	m := NewManager(t.Context(), Dependencies{Swapper: swap.NewSwapper(store, store, nil)})
+	var items []quarantinedItem
+	for item := range store.entry.Quarantined {
+		items = append(items, quarantinedItem{entry: store.entry, item: item, record: &store.entry.Quarantined[item]})
+	}
+	m := NewManager(t.Context(), Dependencies{Entries: store, Swapper: swap.NewSwapper(store, store, nil)})
 	pack := &packmeta.Pack{Object: "replayed", Segments: make([]packmeta.Segment, 1)}
 	store.entry.Removed.Add(2)
-	require.NoError(t, m.replaceQuarantined(items, pack, nil))
+	require.NoError(t, m.replaceQuarantined(items, pack, nil, nil))
 	require.Empty(t, store.swaps)
 
-	require.NoError(t, m.replaceQuarantined(items[:2], pack, nil))
+	require.NoError(t, m.replaceQuarantined(items[:2], pack, nil, nil))
 	require.Len(t, store.swaps, 1)
 	require.Equal(t, []*packmeta.Pack{pack}, store.swaps[0].Add)
 	require.Len(t, store.swaps[0].Delete, 1)

@@ -30,13 +30,29 @@ type Sealer struct {
 	GetTime  func() clustertime.Reading
 }
 
+// listSettledEntries yields the final entries that no deletion covers. The others may have been unsealed for their rewrite.
+func (s *Sealer) listSettledEntries(yield func(packmeta.Entry) bool) {
+	deletions := map[packmeta.Stream][]packmeta.Entry{}
+	for deletion := range s.Entries.Entries(packmeta.TierDeletion, packmeta.TierDeletion) {
+		deletions[deletion.GetDeletedStream()] = append(deletions[deletion.GetDeletedStream()], deletion)
+	}
+	for entry := range s.Entries.Entries(packmeta.TierFinal, packmeta.TierFinal) {
+		isCovered := len(deletions) > 0 && slices.ContainsFunc(entry.Segments, func(segment packmeta.Segment) bool {
+			return slices.ContainsFunc(deletions[segment.Stream()], func(deletion packmeta.Entry) bool { return deletion.CoversSegment(entry.Revision, &segment) })
+		})
+		if !isCovered && !yield(entry) {
+			return
+		}
+	}
+}
+
 // SealEntries runs one sweep.
 func (s *Sealer) SealEntries(ctx context.Context) error {
 	if view := s.Views.GetView(); view.ClusterVersion < release.ClusterVersion3 || view.Restore.Revision != 0 {
 		return nil
 	}
 	now := s.GetTime()
-	batches := PlanBatches(s.Entries.Entries(packmeta.TierFinal, packmeta.TierFinal), s.Entries.Entries(packmeta.TierManifest, packmeta.TierManifest),
+	batches := PlanBatches(s.listSettledEntries, s.Entries.Entries(packmeta.TierManifest, packmeta.TierManifest),
 		now.FindRevisionOlderThan(s.Delay), now.FindRevisionOlderThan(2*s.Delay), s.Limits)
 	return RewriteEach(ctx, batches, func(batch *Batch) error {
 		_, err := s.Rewriter.Rewrite(ctx, slices.Concat(batch.Entries, batch.Manifests), nil)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 )
 
@@ -13,14 +13,24 @@ import (
 //
 // A stream is replaced only if all of its inputs are still live. Otherwise its outputs are added as already removed
 // and its remaining inputs stay, so a tenant whose data expires during the job does not void the others' merges.
+// The same holds for a stream with a deletion that its merges have not applied.
 func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclient.Result) error {
 	isSkipped := map[ItemKey]bool{}
 	for _, skipped := range result.Skipped {
 		isSkipped[ItemKey{skipped.Object, skipped.Item}] = true
 	}
-	isOutdated := b.findOutdatedStreams(job)
+	entries := b.getInputEntries(job)
+	isOutdated := findOutdatedStreams(job, entries)
+	for index := range job.Merges {
+		if merge := &job.Merges[index]; b.hasMissedDeletion(merge, entries) {
+			isOutdated[merge.Stream] = true
+		}
+	}
 	missingRowCounts, isOutputSoftDeleted := map[packmeta.Stream]int64{}, map[packmeta.Stream]bool{}
-	for _, merge := range job.Merges {
+	for index, merge := range job.Merges {
+		if erasedCount := result.ErasedRowCounts[index]; erasedCount > 0 && !isOutdated[merge.Stream] {
+			missingRowCounts[merge.Stream], b.erasesRows = missingRowCounts[merge.Stream]-erasedCount, true
+		}
 		isOutputSoftDeleted[merge.Stream] = merge.IsOutputSoftDeleted // The merges of a job all have the same value.
 		consumeInput := b.RemoveItem
 		if merge.IsRestore {
@@ -64,12 +74,32 @@ func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclien
 	return nil
 }
 
-// findOutdatedStreams returns the streams of job with an input that is no longer live, or for a restore no longer soft-deleted.
-func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[packmeta.Stream]bool {
+// listDeletions returns the deletions of stream.
+func (b *Builder) listDeletions(stream packmeta.Stream) catalogclient.Deletions {
+	return catalogclient.NewDeletions(slices.DeleteFunc(slices.Clone(b.entries.ListDeletions(stream.Tenant)), func(deletion packmeta.Entry) bool {
+		return deletion.GetDeletedStream() != stream
+	}))
+}
+
+// hasMissedDeletion reports whether a deletion that merge has not applied covers one of its inputs.
+func (b *Builder) hasMissedDeletion(merge *compactorclient.Merge, entries []packmeta.Entry) bool {
+	deletions := b.listDeletions(merge.Stream)
+	return len(deletions) > 0 && slices.ContainsFunc(merge.Inputs, func(input compactorclient.Input) bool {
+		return !merge.Deletions.ContainsAll(deletions.SelectCovering(entries[input.Pack].Revision, input.MinTime, input.MaxTime))
+	})
+}
+
+// getInputEntries returns the entry of each pack of job, or the zero one.
+func (b *Builder) getInputEntries(job *compactorclient.Job) []packmeta.Entry {
 	entries := make([]packmeta.Entry, len(job.Packs))
 	for index, pack := range job.Packs {
 		entries[index], _ = b.GetEntry(pack.Name)
 	}
+	return entries
+}
+
+// findOutdatedStreams returns the streams of job with an input that is no longer live, or for a restore no longer soft-deleted.
+func findOutdatedStreams(job *compactorclient.Job, entries []packmeta.Entry) map[packmeta.Stream]bool {
 	isOutdated := map[packmeta.Stream]bool{}
 	for _, merge := range job.Merges {
 		for _, input := range merge.Inputs {
@@ -83,18 +113,25 @@ func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[packmeta.Str
 	return isOutdated
 }
 
-// RefreshJob returns job with the current locations of its packs, and without the streams that are outdated.
-func RefreshJob(entries metastore.EntryIndex, job *compactorclient.Job) *compactorclient.Job {
+// RefreshJob returns job with the current locations of its packs and the current deletions, and without the streams that are outdated.
+func RefreshJob(entries Entries, job *compactorclient.Job) *compactorclient.Job {
 	b := &Builder{entries: entries}
-	isOutdated := b.findOutdatedStreams(job)
+	inputEntries := b.getInputEntries(job)
+	isOutdated := findOutdatedStreams(job, inputEntries)
 	fresh := &compactorclient.Job{
 		IsReclaim: job.IsReclaim,
 		Packs:     slices.Clone(job.Packs),
 		Merges:    slices.DeleteFunc(slices.Clone(job.Merges), func(merge compactorclient.Merge) bool { return isOutdated[merge.Stream] }),
 	}
-	for index, pack := range fresh.Packs {
-		if entry, exists := b.GetEntry(pack.Name); exists {
-			fresh.Packs[index].Locations = entry.Locations
+	revisions := make([]int64, len(fresh.Packs))
+	for index, entry := range inputEntries {
+		if entry.Pack != nil {
+			fresh.Packs[index].Locations, revisions[index] = entry.Locations, entry.Revision
+		}
+	}
+	for index := range fresh.Merges {
+		if merge := &fresh.Merges[index]; len(entries.ListDeletions(merge.Stream.Tenant)) > 0 {
+			merge.Deletions, fresh.PackRevisions = b.listDeletions(merge.Stream), revisions
 		}
 	}
 	return fresh

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -37,6 +38,7 @@ type Entries interface {
 	metastore.EntryIndex
 	WaitForSnapshot(ctx context.Context, snapshot int64) error
 	GetVersion() catalogclient.Version
+	ListDeletions(owner tenant.Ref) []packmeta.Entry
 }
 
 // Swapper commits changes to existing entries, one at a time, each computed from the state that the last one left.
@@ -130,12 +132,12 @@ type stagedEntry struct {
 
 // Builder stages changes on top of the index. Changes to an entry or item that no longer exists are ignored.
 type Builder struct {
-	entries metastore.EntryIndex
+	entries Entries
 	staged  map[string]*stagedEntry
 	// itemCount is the number of items in the existing entries that are staged.
 	itemCount int
-	// restoresRows is [packmeta.Swap.RestoresSoftDeletedRows].
-	restoresRows bool
+	// restoresRows is [packmeta.Swap.RestoresSoftDeletedRows], and erasesRows is [packmeta.Swap.ErasesRows].
+	restoresRows, erasesRows bool
 	// countedRevision is the argument of [packmeta.Entry.HasUncountedUsage].
 	countedRevision int64
 }
@@ -214,7 +216,10 @@ func (b *Builder) UpdatePack(object string, update func(*packmeta.Pack)) {
 }
 
 func (b *Builder) buildSwap(baseRevision int64) *packmeta.Swap {
-	swap := &packmeta.Swap{BaseRevision: baseRevision, RestoresSoftDeletedRows: b.restoresRows, Trim: map[string]packmeta.ItemSet{}, SoftDeleted: map[string]packmeta.ItemSet{}}
+	swap := &packmeta.Swap{
+		BaseRevision: baseRevision, RestoresSoftDeletedRows: b.restoresRows, ErasesRows: b.erasesRows,
+		Trim: map[string]packmeta.ItemSet{}, SoftDeleted: map[string]packmeta.ItemSet{},
+	}
 	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
 		staged := b.staged[object]
 		switch {

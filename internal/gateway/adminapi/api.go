@@ -1,12 +1,14 @@
-// Package adminapi serves the /admin endpoints, and a tenant's own identity and usage.
+// Package adminapi serves the /admin endpoints, and a tenant's own identity, usage, keys and deletions.
 package adminapi
 
 import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
@@ -23,6 +25,8 @@ type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
 	ReadUsage(ctx context.Context, selection usage.Selection) (*usage.Page, error)
 	Compact(ctx context.Context) error
+	WaitForCommits(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
+	CreateDeletion(ctx context.Context, request *catalogclient.DeletionRequest) (snapshot int64, err error)
 	ResolveWithheld(ctx context.Context, decision catalogclient.WithheldDecision) (recordCount int, err error)
 }
 
@@ -52,6 +56,8 @@ type Dependencies struct {
 type API struct {
 	Dependencies
 	node *node.Node
+	// auditedCount counts the changes that this gateway has written to the audit log.
+	auditedCount atomic.Int64
 }
 
 // New adds the procedure that reports this gateway's usage to n.Mux.
@@ -101,4 +107,18 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 		}
 	}
 	return routes
+}
+
+// ListTenantRoutes returns the handlers that need a key with the scope admin, by pattern.
+func (a *API) ListTenantRoutes(count EventCounter) map[string]auth.Handler {
+	return map[string]auth.Handler{
+		"GET /v1/keys":           a.listOwnKeys,
+		"POST /v1/keys":          a.createOwnKey,
+		"DELETE /v1/keys/{id}":   a.revokeOwnKey,
+		"GET /v1/deletions":      a.listDeletions,
+		"GET /v1/deletions/{id}": a.getDeletion,
+		"POST /v1/deletions": func(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+			return a.createDeletion(w, r, caller, count)
+		},
+	}
 }

@@ -98,13 +98,20 @@ func ignoreMissing(r *http.Request, err error) error {
 	return err
 }
 
-func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
-	var request api.CreateKeyRequest
+func readKeyRequest(r *http.Request) (request api.CreateKeyRequest, err error) {
 	if err := httpapi.ReadJSON(r, &request); err != nil {
-		return err
+		return request, err
 	}
 	if err := request.Validate(clock.Now()); err != nil {
-		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
+		return request, apierror.New(apierror.Invalid, "invalid_request", "%v", err)
+	}
+	return request, nil
+}
+
+func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
+	request, err := readKeyRequest(r)
+	if err != nil {
+		return err
 	}
 	owner, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
 	if err != nil {
@@ -113,6 +120,11 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	if expected := r.URL.Query().Get(api.IncarnationParameter); expected != "" && expected != strconv.FormatUint(owner.Incarnation, 10) {
 		return apierror.New(apierror.NotFound, "tenant_not_found", "tenant %q has incarnation %d, not %.40q: it was deleted and created again", owner.ID, owner.Incarnation, expected)
 	}
+	return a.writeNewKey(w, r, &owner, request)
+}
+
+// writeNewKey creates the key of request, and replies with it.
+func (a *API) writeNewKey(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant, request api.CreateKeyRequest) error {
 	if err := a.checkTenantIsRestorable(r.Context(), owner.Ref()); err != nil {
 		return err
 	}
@@ -135,7 +147,7 @@ func (a *API) storeKey(ctx context.Context, target tenant.Ref, request api.Creat
 			return err
 		}
 		if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != target.ID {
-			return apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of tenant %q", owner.ID)
+			return apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of another tenant")
 		}
 		return nil
 	})
@@ -147,6 +159,10 @@ func (a *API) listKeys(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	return writeKeyList(w, keys)
+}
+
+func writeKeyList(w http.ResponseWriter, keys []tenant.Key) error {
 	list := api.KeyList{Keys: make([]api.Key, len(keys))}
 	for index, key := range keys {
 		list.Keys[index] = api.Key{ID: key.ID, Scopes: key.Scopes, KeyOptions: key.KeyOptions}

@@ -27,6 +27,12 @@ const (
 	codeRequestRateExceeded  = "request_rate_exceeded"
 )
 
+// Each gateway limits the changes that a tenant makes with the scope admin, each of which reaches every node.
+const (
+	changesPerSecond = 2
+	changeBurst      = 100
+)
+
 // A tenant's refused queries beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
 // Retry-After, whose requests would otherwise load the query workers that refuse them.
 const (
@@ -46,7 +52,7 @@ type Meter struct {
 
 	tenantID                       string
 	controlLimiter, refusalLimiter *rate.Limiter
-	listingLimiter                 *rate.Limiter
+	listingLimiter, changeLimiter  *rate.Limiter
 	listingSemaphore               *semaphore.Weighted
 	throttleMetric                 *prometheus.CounterVec
 
@@ -64,6 +70,7 @@ func NewMeters(registry prometheus.Registerer) *Table[Meter] {
 		return &Meter{
 			tenantID:         owner.ID,
 			controlLimiter:   rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
+			changeLimiter:    rate.NewLimiter(changesPerSecond, changeBurst),
 			refusalLimiter:   rate.NewLimiter(refusalsPerSecond, refusalsPerSecond),
 			listingLimiter:   rate.NewLimiter(listingBytesPerSecond, listingBurstBytes),
 			listingSemaphore: semaphore.NewWeighted(1),
@@ -82,6 +89,14 @@ func (m *Meter) AdmitControlRequest() error {
 	}
 	return apierror.New(apierror.Throttled, codeRequestRateExceeded,
 		"tenant %q exceeds %d requests per second for dashboards and usage", m.tenantID, controlRequestsPerSecond)
+}
+
+// AdmitChange returns a throttle if the tenant makes too many changes with the scope admin.
+func (m *Meter) AdmitChange() error {
+	if m.changeLimiter.Allow() {
+		return nil
+	}
+	return apierror.New(apierror.Throttled, codeRequestRateExceeded, "tenant %q exceeds %d administrative changes per second", m.tenantID, changesPerSecond)
 }
 
 // CountThrottle counts a 429.

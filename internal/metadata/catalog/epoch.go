@@ -75,7 +75,7 @@ func (t *tableEpochs) recordSwaps(stream packmeta.Stream, snapshot int64, output
 	}
 	for _, edit := range edits {
 		switch removed := edit.segment; {
-		case edit.pack != nil || removed.RowCount == 0:
+		case edit.pack != nil || edit.isErasure || removed.RowCount == 0:
 		case removed.NewestRevision < oldestOutputRevision:
 			expiredRevision = max(expiredRevision, removed.NewestRevision)
 		default:

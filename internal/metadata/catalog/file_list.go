@@ -119,6 +119,8 @@ type fileEdit struct {
 	revision      int64
 	segment       *packmeta.Segment
 	oldPack, pack *packmeta.Pack
+	// isErasure marks the input of a merge that drops hidden rows, which changes no answer.
+	isErasure bool
 }
 
 // applyEdits applies edits in order. It copies only the chunks that they touch.

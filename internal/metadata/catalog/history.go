@@ -30,7 +30,7 @@ func (r *Replica) restoreCommits(ctx context.Context, snapshot int64) {
 	}
 }
 
-// replayCommits returns an index with the commits and returnRevisions of (floor, snapshot].
+// replayCommits returns an index with the commits, returnRevisions and recentDeletions of (floor, snapshot].
 func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (history *Index, floor int64, err error) {
 	history = NewIndex()
 	revision, floor, err := r.source.FindHistoryStart(ctx, snapshot)
@@ -42,7 +42,10 @@ func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (history *I
 	// Deletions are not applied, so a later change to a pack's locations finds its entry and is not a second commit.
 	err = r.source.WatchEntries(ctx, revision, func(update *packmeta.EntryUpdate) {
 		update.Changes = slices.DeleteFunc(update.Changes, func(change packmeta.EntryChange) bool {
-			return change.Pack == nil || change.Pack.Tier != packmeta.TierWriter && !change.RestoresSoftDeletedRows || change.Revision <= floor || change.Revision > snapshot
+			if change.Pack == nil || change.Revision <= floor || change.Revision > snapshot {
+				return true
+			}
+			return change.Pack.Tier != packmeta.TierWriter && change.Pack.Tier != packmeta.TierDeletion && !change.RestoresSoftDeletedRows
 		})
 		history.Apply(update)
 		if update.Snapshot >= snapshot {
@@ -66,6 +69,11 @@ func (x *Index) prependCommits(history *Index, floor, snapshot int64) {
 	x.commitsFloor = floor
 	for stream, revision := range history.returnRevisions {
 		x.returnRevisions[stream] = max(x.returnRevisions[stream], revision)
+	}
+	for _, entries := range history.recentDeletions {
+		for _, entry := range entries {
+			x.recentDeletions.putEntry(entry)
+		}
 	}
 	for stream, files := range history.commits {
 		x.commits[stream] = append(files, x.commits[stream]...)

@@ -38,6 +38,8 @@ type Index struct {
 	// returnRevisions has the last swap at which soft-deleted rows of a stream became visible again. No commit has them, so no tail can pass it.
 	returnRevisions map[packmeta.Stream]int64
 	epochs          tableEpochs
+	// deletions has the entries of that tier, and recentDeletions those that apply to commits, whether they still exist or not.
+	deletions, recentDeletions deletionSet
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
 	isReplayPending bool
 	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
@@ -56,6 +58,8 @@ func NewIndex() *Index {
 
 		returnRevisions:   map[packmeta.Stream]int64{},
 		epochs:            newTableEpochs(0),
+		deletions:         deletionSet{},
+		recentDeletions:   deletionSet{},
 		locationLists:     map[string][]string{},
 		quarantinedCounts: map[tenant.Ref]int{},
 	}
@@ -93,6 +97,7 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
 	x.sealed, x.returnRevisions, x.epochs = fresh.sealed, fresh.returnRevisions, newTableEpochs(scan.Snapshot)
+	x.deletions, x.recentDeletions = fresh.deletions, fresh.recentDeletions
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
@@ -117,11 +122,15 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 				} else if entry.Tier != packmeta.TierManifest {
 					x.streams[stream] = x.streams[stream].appendFile(ref)
 				}
-				if entry.Tier != packmeta.TierWriter { // A section counts as one file, so that sealing looks like a compaction.
+				// A section counts as one file, so that sealing looks like a compaction.
+				if entry.Tier != packmeta.TierWriter && !change.ErasesRows {
 					outputs[stream] = append(outputs[stream], ref)
 				}
 			})
 			x.recordCommitLocked(entry)
+			if x.recentDeletions.putEntry(entry); entry.Tier == packmeta.TierDeletion {
+				x.epochs.advance(entry.GetDeletedStream(), snapshot)
+			}
 			if change.RestoresSoftDeletedRows {
 				for _, segment := range entry.LiveSegments {
 					x.returnRevisions[segment.Stream()] = entry.Revision
@@ -175,6 +184,7 @@ func (x *Index) addEntryLocked(entry packmeta.Entry, addFile func(packmeta.Strea
 	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
 	x.addSectionsLocked(entry)
+	x.deletions.putEntry(entry)
 	for item, segment := range entry.LiveSegments {
 		addFile(segment.Stream(), newFileRef(entry, segment))
 		x.counts.Files += entry.CountFiles(item)
@@ -206,7 +216,7 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 		updated.Removed, updated.SoftDeleted = change.Removed, change.SoftDeleted
 	}
 	for item, segment := range old.LiveSegments {
-		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack}
+		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack, isErasure: change.ErasesRows}
 		switch {
 		case change.IsDeleted || updated.Removed.Contains(item):
 			x.counts.Files -= old.CountFiles(item)
@@ -225,7 +235,9 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 	if change.IsDeleted || updated.Tier != old.Tier {
 		delete(x.entries[old.Tier], old.Object)
 	}
+	x.deletions.removeEntry(old)
 	if x.removeSectionsLocked(old); !change.IsDeleted {
+		x.deletions.putEntry(updated)
 		x.entries[updated.Tier][updated.Object] = updated
 		x.addSectionsLocked(updated)
 	}

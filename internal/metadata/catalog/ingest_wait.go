@@ -49,6 +49,25 @@ func (s *server) getLag(request *catalogclient.ListRequest, selected selection) 
 }
 
 func (s *server) serveIngestWait(ctx context.Context, owner *tenant.Ref) (*catalogclient.Version, error) {
+	selected, err := s.waitForCommits(ctx, owner)
+	if err != nil {
+		return nil, err
+	} else if selected.hasQuarantined {
+		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "an acknowledged request is quarantined, because a writer could not encode or deduplicate it (wait_for_ingest)")
+	}
+	return &catalogclient.Version{Snapshot: selected.header.Snapshot}, nil
+}
+
+func (s *server) serveCommitWait(ctx context.Context, owner *tenant.Ref) (*catalogclient.Version, error) {
+	selected, err := s.waitForCommits(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
+	return &catalogclient.Version{Snapshot: selected.header.Snapshot}, nil
+}
+
+// waitForCommits returns a selection in which each acknowledged record of owner is stored or quarantined.
+func (s *server) waitForCommits(ctx context.Context, owner *tenant.Ref) (*selection, error) {
 	defer s.ingestWaits.addCount(*owner, -1)
 	if s.ingestWaits.addCount(*owner, 1) > maxIngestWaits {
 		return nil, apierror.New(apierror.Throttled, "query_concurrency_limit", "tenant %q has %d queries that wait for ingest, which is the limit", owner.ID, maxIngestWaits)
@@ -62,11 +81,7 @@ func (s *server) serveIngestWait(ctx context.Context, owner *tenant.Ref) (*catal
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "the acknowledged events are not known to be visible after %v (wait_for_ingest): %v", catalogclient.IngestWaitTimeout, err)
 	}
-	selected := s.waitForDeferredClaims(ctx, *owner)
-	if selected.hasQuarantined {
-		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "an acknowledged request is quarantined, because a writer could not encode or deduplicate it (wait_for_ingest)")
-	}
-	return &catalogclient.Version{Snapshot: selected.header.Snapshot}, nil
+	return new(s.waitForDeferredClaims(ctx, *owner)), nil
 }
 
 // waitForDeferredClaims returns the first selection in which no record of owner can have a deferred claim, or the last before ctx ends.

@@ -33,7 +33,9 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	header := catalogclient.Listing{
 		Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count + sealed.fileCount, History: x.epochs.getHistory(stream, x.version.Snapshot),
 	}
+	header.Deletions = x.deletions.selectDeletions(stream, 0)
 	if request.AfterSnapshot > 0 {
+		header.Deletions = x.recentDeletions.selectDeletions(stream, request.AfterSnapshot)
 		sealed = sectionList{}
 		header.IsIncomplete = request.AfterSnapshot < max(x.getCommitsFloorLocked(stream), x.returnRevisions[stream]) ||
 			clusterview.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
@@ -55,6 +57,7 @@ func (x *Index) ListFiles(request catalogclient.ListRequest) *catalogclient.List
 			selected.header.Files = append(selected.header.Files, chunk.files[index].toFile())
 		}
 	}
+	selected.header.AttachDeletions()
 	return &selected.header
 }
 
@@ -82,6 +85,7 @@ func (x *Index) forgetCommits(snapshot int64) {
 	}
 	x.commitsFloor, x.pinnedFloors = snapshot, pinnedFloors
 	maps.DeleteFunc(x.returnRevisions, func(stream packmeta.Stream, revision int64) bool { return revision <= x.getCommitsFloorLocked(stream) })
+	x.forgetDeletionsLocked()
 	for stream, files := range x.commits {
 		if files = skipThroughRevision(files, x.getCommitsFloorLocked(stream)); len(files) > 0 {
 			x.commits[stream] = files

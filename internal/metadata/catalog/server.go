@@ -66,6 +66,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	replica.Manifests.registerMetrics(metrics)
 	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)
 	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
+	catalogclient.CommitWaitProcedure.Handle(n.Mux, s.serveCommitWait)
 	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
 	catalogclient.QuarantinedProcedure.Handle(n.Mux, s.serveQuarantined)
 	catalogclient.UsageProcedure.Handle(n.Mux, s.serveUsage)
@@ -117,6 +118,10 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 	if selected.header.Snapshot < request.MinSnapshot {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
 			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
+	}
+	if owner, exists := s.getView().GetTenant(request.Tenant.ID); exists && isStale && selected.header.Snapshot < owner.DeletionSnapshot {
+		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
+			"the newest known snapshot is %d, but it has events that a deletion at snapshot %d hides", selected.header.Snapshot, owner.DeletionSnapshot)
 	}
 	if selected.header.IsIncomplete && selected.isReplayPending && !request.AllowIncomplete {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)

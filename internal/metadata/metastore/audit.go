@@ -9,11 +9,34 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
+// tenantAuditPrefix has an empty key for each audit entry of a tenant's own change.
+const tenantAuditPrefix = schema.RootPrefix + "tenant-audit/"
+
 // CreateAuditEntry stores entry unless its ID exists, so that a delayed attempt cannot undo PutAuditEntry. Both work in a full
 // store, since some changes free space.
 func (c AuditStore) CreateAuditEntry(ctx context.Context, entry api.AuditEntry) error {
 	isAbsent := clientv3.Compare(clientv3.CreateRevision(schema.AuditPrefix+entry.ID), "=", 0)
-	return c.etcd.WriteBatched(ctx, clientv3.OpTxn([]clientv3.Cmp{isAbsent}, []clientv3.Op{buildAuditPut(entry)}, nil))
+	puts := []clientv3.Op{buildAuditPut(entry)}
+	if entry.Tenant != "" {
+		puts = append(puts, clientv3.OpPut(tenantAuditPrefix+entry.Tenant+"/"+entry.ID, schema.EncodeBytes(nil)))
+	}
+	return c.etcd.WriteBatched(ctx, clientv3.OpTxn([]clientv3.Cmp{isAbsent}, puts, nil))
+}
+
+// TrimTenantAuditEntries deletes the oldest entries of a tenant's own changes beyond keptCount, as many as fit in one transaction.
+func (c AuditStore) TrimTenantAuditEntries(ctx context.Context, tenantID string, keptCount int64) error {
+	const maxTrimmedCount = 32
+	prefix := tenantAuditPrefix + tenantID + "/"
+	oldest, err := c.etcd.ReadKeys(ctx, prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(), clientv3.WithLimit(maxTrimmedCount))
+	if err != nil || oldest.Count <= keptCount {
+		return err
+	}
+	var deletions []clientv3.Op
+	for _, stored := range oldest.Kvs[:min(oldest.Count-keptCount, maxTrimmedCount)] {
+		deletions = append(deletions, clientv3.OpDelete(string(stored.Key)), clientv3.OpDelete(schema.AuditPrefix+string(stored.Key[len(prefix):])))
+	}
+	_, err = c.etcd.DeleteKey(ctx, string(oldest.Kvs[0].Key), deletions...)
+	return err
 }
 
 // PutAuditEntry stores the last version of an entry.

@@ -16,6 +16,8 @@ type entryUpdateBuilder struct {
 	packmeta.EntryUpdate
 	// returnRevision is that of the last swap with [packmeta.Swap.RestoresSoftDeletedRows], or 0.
 	returnRevision int64
+	// erasureRevision is the same for [packmeta.Swap.ErasesRows].
+	erasureRevision int64
 }
 
 // addKeyValue appends the change to one key under schema.EntryPrefix.
@@ -27,11 +29,13 @@ func (b *entryUpdateBuilder) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bo
 	case schema.EntrySwapKey:
 		if b.SwapRevision = keyValue.ModRevision; string(keyValue.Value) == schema.ReturnSwapValue {
 			b.returnRevision = keyValue.ModRevision // A watch delivers it before the packs of its transaction.
+		} else if string(keyValue.Value) == schema.ErasureSwapValue {
+			b.erasureRevision = keyValue.ModRevision
 		}
 		return nil
 	}
 	object, isRemovedKey := strings.CutSuffix(string(keyValue.Key[len(schema.EntryPrefix):]), schema.RemovedKeySuffix)
-	change := packmeta.EntryChange{Object: object, Revision: keyValue.CreateRevision, IsDeleted: isDeleted}
+	change := packmeta.EntryChange{Object: object, Revision: keyValue.CreateRevision, IsDeleted: isDeleted, ErasesRows: keyValue.ModRevision == b.erasureRevision}
 	var err error
 	switch {
 	case isDeleted && isRemovedKey:

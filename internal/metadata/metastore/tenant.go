@@ -20,9 +20,10 @@ import (
 
 // storedTenant is the value of a tenant's key.
 type storedTenant struct {
-	Limits      tenant.Limits `json:"limits"`
-	Nonce       string        `json:"nonce,omitempty"`
-	IsSuspended bool          `json:"suspended,omitempty"`
+	Limits           tenant.Limits `json:"limits"`
+	Nonce            string        `json:"nonce,omitempty"`
+	IsSuspended      bool          `json:"suspended,omitempty"`
+	DeletionSnapshot int64         `json:"deletion_snapshot,omitempty"`
 	// These tell a limit that was set from an equal one that follows the event rate.
 	HasExplicitBurst    bool `json:"explicit_burst,omitempty"`
 	HasExplicitByteRate bool `json:"explicit_byte_rate,omitempty"`
@@ -62,6 +63,7 @@ func (s storedTenant) toTenant(id string, createRevision, modRevision int64) ten
 		Limits:           s.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
 		Nonce:            s.Nonce,
 		IsSuspended:      s.IsSuspended,
+		DeletionSnapshot: s.DeletionSnapshot,
 		RetentionHistory: resolveHistory(s.RetentionHistory, modRevision),
 		TableRetentions:  resolveTableHistories(s.TableRetentions, modRevision),
 	}
@@ -151,7 +153,7 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
 	previous, err := decodeTenant(stored)
 	next := newStoredTenant(limits, previous.Nonce)
-	next.IsSuspended = previous.IsSuspended
+	next.IsSuspended, next.DeletionSnapshot = previous.IsSuspended, previous.DeletionSnapshot
 	next.RetentionHistory = previous.GetDefaultRetentionPolicy().PlanChange(next.Limits.Retention, limits.Retention != 0)
 	next.TableRetentions = planTableRetentions(&previous, next.Limits.Tables)
 	if previous.Incarnation != uint64(stored.CreateRevision) {
@@ -194,6 +196,7 @@ func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func
 		clientv3.OpDelete(schema.FirstKeyPrefix + id),
 		clientv3.OpDelete(schema.KeyTombstonePrefix+id+"/", clientv3.WithPrefix()),
 	}
+	operations = append(operations, buildDeletionRecordDeletes(id)...)
 	for _, kind := range documentKinds {
 		operations = append(operations, clientv3.OpDelete(kind.prefix+id+"/", clientv3.WithPrefix()))
 	}

@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
@@ -18,14 +19,19 @@ func (c TenantStore) SetTenantSuspended(ctx context.Context, id string, isSuspen
 		if current[key] == nil {
 			return nil, metaapi.NewNotFoundError("tenant", id)
 		}
-		previous, err := schema.DecodeValue[storedTenant](current[key])
-		if err != nil {
-			return nil, err
-		}
-		next, err := planTenantUpdate(current[key], previous.getExplicitLimits()) // It resolves the fields that depend on the key's revision.
+		next, err := planTenantRewrite(current[key])
 		next.IsSuspended = isSuspended
 		updated = next.toTenant(id, current[key].CreateRevision, current[key].ModRevision)
 		return current.PlanPut(key, schema.EncodeValue(next)), err
 	})
 	return updated, err
+}
+
+// planTenantRewrite returns a value that means the same as stored. It resolves the fields that depend on the key's revision.
+func planTenantRewrite(stored *mvccpb.KeyValue) (storedTenant, error) {
+	previous, err := schema.DecodeValue[storedTenant](stored)
+	if err != nil {
+		return previous, err
+	}
+	return planTenantUpdate(stored, previous.getExplicitLimits())
 }

@@ -78,9 +78,11 @@ func (c *tenantChanges) addEvents(events []*mvccpb.Event) {
 	}
 }
 
-// mayRevokeKeys reports whether a tenant or key may have been deleted.
+// mayRevokeKeys reports whether a tenant or key may have been deleted, or a tenant changed, as by a deletion of its events.
 func (c *tenantChanges) mayRevokeKeys() bool {
-	return !c.isComplete || slices.ContainsFunc(c.events, func(event *mvccpb.Event) bool { return event.Type == mvccpb.DELETE })
+	return !c.isComplete || slices.ContainsFunc(c.events, func(event *mvccpb.Event) bool {
+		return event.Type == mvccpb.DELETE || event.Kv.CreateRevision != event.Kv.ModRevision
+	})
 }
 
 // viewLogEntry is one line of the log.

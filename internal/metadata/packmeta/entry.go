@@ -31,7 +31,7 @@ func (e Entry) IsEmpty() bool {
 
 // LiveSegments iterates over the segments that hold events and have not been removed, with their item indexes.
 func (e Entry) LiveSegments(yield func(int, *Segment) bool) {
-	if e.Tier == TierUsage {
+	if e.Tier > TierManifest {
 		return
 	}
 	for index := range e.Segments {
@@ -79,6 +79,8 @@ type EntryChange struct {
 	Revision int64
 	// RestoresSoftDeletedRows means that Pack was added by a swap with [Swap.RestoresSoftDeletedRows]. Only a watch sets it.
 	RestoresSoftDeletedRows bool
+	// ErasesRows means that the change is part of a swap with [Swap.ErasesRows]. Only a watch sets it.
+	ErasesRows bool
 	// Removed, if set, replaces the entry's removed items with a superset, and SoftDeleted then replaces its soft-deleted items.
 	Removed, SoftDeleted ItemSet
 	// IsDeleted deletes the entry.

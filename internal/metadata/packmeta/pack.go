@@ -33,17 +33,19 @@ const (
 	TierManifest
 	// TierUsage holds no events, but the tenants' usage. See [Usage].
 	TierUsage
+	// TierDeletion holds no events, but the predicate of a request to delete some. See [Deletion].
+	TierDeletion
 )
 
 // TierCount is the number of tiers.
-const TierCount = 6
+const TierCount = 7
 
 // String returns the tier's name as used in metric labels.
 func (t Tier) String() string {
 	if t >= TierCount {
 		return fmt.Sprintf("tier(%d)", uint8(t))
 	}
-	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage"}[t]
+	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage", "deletion"}[t]
 }
 
 // Pack describes one immutable object: a concatenation of segments and quarantined records.
@@ -68,6 +70,8 @@ type Pack struct {
 	IngestedBytes []int64 `cbor:",omitempty"`
 	// Usage is set exactly if Tier is TierUsage.
 	Usage *Usage `cbor:"-"`
+	// Deletion is set exactly if Tier is TierDeletion.
+	Deletion *Deletion `cbor:"-"`
 }
 
 // Segment describes a byte range of a pack that is one complete Parquet file of one tenant and table.
@@ -163,7 +167,7 @@ func (p *Pack) Validate() error {
 			return fmt.Errorf("pack %s of %d bytes has the invalid quarantined record %d: %+v", p.Object, p.Size, index, record)
 		}
 	}
-	return cmp.Or(p.validateSealing(), p.validateUsage())
+	return cmp.Or(p.validateSealing(), p.validateUsage(), p.validateDeletion())
 }
 
 // NewObjectName returns a unique pack name that carries the uploader's lease. The random part comes first, which

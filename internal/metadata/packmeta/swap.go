@@ -31,6 +31,8 @@ type Swap struct {
 	DeletedTenants *GarbageTenants
 	// RestoresSoftDeletedRows means that the rows of Add were not visible before, although they are in no new commit.
 	RestoresSoftDeletedRows bool
+	// ErasesRows means that the swap is a merge whose outputs lack rows that deletions hide, and that it changes nothing else.
+	ErasesRows bool
 }
 
 // ReplacedObject is an object whose entry a swap has deleted.

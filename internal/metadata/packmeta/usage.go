@@ -90,6 +90,8 @@ func appendTrailer(b []byte, pack *Pack) []byte {
 	switch {
 	case pack.Usage != nil:
 		return appendUsage(b, pack.Usage)
+	case pack.Deletion != nil:
+		return appendDeletion(b, pack.Deletion)
 	case pack.IngestedBytes == nil || pack.OriginalRevision != 0:
 		return appendSealing(b, pack)
 	}
@@ -103,6 +105,8 @@ func appendTrailer(b []byte, pack *Pack) []byte {
 func readTrailer(d *frame.Decoder, pack *Pack) {
 	if pack.Tier == TierUsage {
 		pack.Usage = readUsage(d)
+	} else if pack.Tier == TierDeletion {
+		pack.Deletion = readDeletion(d)
 	} else if readSealing(d, pack); pack.OriginalRevision == 0 && d.HasMore() {
 		pack.IngestedBytes = make([]int64, len(pack.Segments))
 		for index := range pack.IngestedBytes {

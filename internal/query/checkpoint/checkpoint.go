@@ -32,6 +32,8 @@ type Object struct {
 	Size      int64
 	Owner     tenant.Ref
 	CreatedAt time.Time
+	// DeletionSnapshot is the tenant's at the write. The checkpoint has no state from an earlier snapshot.
+	DeletionSnapshot int64
 }
 
 // GetTenantPrefix returns the start of the names of owner's checkpoints.
@@ -40,8 +42,8 @@ func GetTenantPrefix(owner tenant.Ref) string {
 }
 
 // NewName returns a unique name. The names of a tenant sort by now.
-func NewName(owner tenant.Ref, now time.Time) string {
-	return fmt.Sprintf("%s%016x-%s", GetTenantPrefix(owner), now.UnixMilli(), rand.Text())
+func NewName(owner *tenant.Tenant, now time.Time) string {
+	return fmt.Sprintf("%s%016x-%x-%s", GetTenantPrefix(owner.Ref()), now.UnixMilli(), owner.DeletionSnapshot, rand.Text())
 }
 
 // ParseName reports false for a name that NewName did not return.
@@ -50,9 +52,9 @@ func ParseName(name string) (object Object, isValid bool) {
 	if len(parts) != 3 {
 		return object, false
 	}
-	timeText, _, _ := strings.Cut(parts[2], "-")
 	incarnation, incarnationErr := strconv.ParseUint(parts[1], 10, 64)
-	milliseconds, timeErr := strconv.ParseInt(timeText, 16, 64)
+	var milliseconds int64
+	_, timeErr := fmt.Sscanf(parts[2], "%x-%x-", &milliseconds, &object.DeletionSnapshot)
 	object.Name, object.Owner, object.CreatedAt = name, tenant.Ref{ID: parts[0], Incarnation: incarnation}, time.UnixMilli(milliseconds)
 	return object, incarnationErr == nil && timeErr == nil
 }
@@ -114,13 +116,13 @@ func groupByTenant(copies []Object) map[tenant.Ref][]Object {
 	return groups
 }
 
-// ListObsolete returns the names of the checkpoints at location that are superseded, older than MaxAge, or of a deleted tenant.
+// ListObsolete returns the names of the checkpoints at location that are superseded, older than MaxAge, or may have deleted events.
 // A wrong clock can only cost a scan, or keep a checkpoint for twice MaxAge.
-func ListObsolete(ctx context.Context, store *objstore.Store, location string, isDeleted func(tenant.Ref) bool) (names []string, err error) {
+func ListObsolete(ctx context.Context, store *objstore.Store, location string, hasDeletedEvents func(Object) bool) (names []string, err error) {
 	objects, err := listLocation(ctx, store, location, Prefix)
-	for owner, group := range groupByTenant(objects) {
+	for _, group := range groupByTenant(objects) {
 		for index, object := range group {
-			if index >= keptCount || time.Since(object.CreatedAt).Abs() > MaxAge || isDeleted(owner) {
+			if index >= keptCount || time.Since(object.CreatedAt).Abs() > MaxAge || hasDeletedEvents(object) {
 				names = append(names, object.Name)
 			}
 		}

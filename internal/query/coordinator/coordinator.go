@@ -147,6 +147,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	if err := checkTables(request, compiled); err != nil {
 		return nil, err
 	}
+	if request.IsDeletionCount && len(compiled.Stages) > 1 {
+		return nil, apierror.New(apierror.Invalid, "invalid_sql", "the condition of a deletion cannot have a subquery: run that first, and list its values with IN")
+	}
 	if request.Query.DescribesColumns {
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
@@ -259,6 +262,10 @@ func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Reques
 	if request.UntilSnapshot != 0 {
 		listing.Snapshot = request.UntilSnapshot
 		listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return file.Revision > request.UntilSnapshot })
+		if request.IsDeletionCount {
+			listing.Deletions = slices.DeleteFunc(slices.Clone(listing.Deletions), func(later catalogclient.Deletion) bool { return later.Revision > request.UntilSnapshot })
+			listing.AttachDeletions()
+		}
 	}
 	return listing, nil
 }

@@ -23,7 +23,7 @@ func (e *execution) countListedRows(ctx context.Context, files []catalogclient.F
 	}
 	var rowCount int64
 	for index := range files {
-		if file := &files[index]; e.plan.TimeRange.Contains(worker.GetTimeRange(file)) {
+		if file := &files[index]; file.Deletions == nil && e.plan.TimeRange.Contains(worker.GetTimeRange(file)) {
 			rowCount += file.RowCount
 		} else {
 			remaining = append(remaining, *file)

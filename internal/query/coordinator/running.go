@@ -18,6 +18,9 @@ import (
 // maxListedSQLLength is the number of characters of a statement that a list of queries shows.
 const maxListedSQLLength = 2000
 
+// deletionCountSQL is listed in place of the condition of a deletion, which can be personal data.
+const deletionCountSQL = "-- The count of the events of a deletion"
+
 var errCancelled = apierror.New(apierror.Invalid, "query_cancelled", "an operator cancelled the query")
 
 // runningQueries holds the queries that a coordinator has received and not yet answered. The tenants' slots and their queues bound it.
@@ -73,7 +76,9 @@ func (r *runningQueries) list(owner *tenant.Ref, id string) (selected []*running
 
 func (q *runningQuery) describe() (api.QueryStatus, *queryclient.PartialResult) {
 	status := api.QueryStatus{ID: q.id, SQL: q.request.Query.SQL, KeyTables: q.request.AllowedTables, StartedAt: q.startedAt.UTC(), ElapsedMS: toMilliseconds(time.Since(q.startedAt))}
-	if len(status.SQL) > maxListedSQLLength {
+	if q.request.IsDeletionCount {
+		status.SQL = deletionCountSQL
+	} else if len(status.SQL) > maxListedSQLLength {
 		status.SQL = fmt.Sprintf("%.*s", maxListedSQLLength, status.SQL)
 	}
 	partial := q.progress.describe(&status)
@@ -84,6 +89,10 @@ func (q *runningQuery) describe() (api.QueryStatus, *queryclient.PartialResult) 
 func (c *Coordinator) Query(parent context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
+	if request.MinSnapshot < request.Tenant.DeletionSnapshot {
+		request = new(*request)
+		request.MinSnapshot = request.Tenant.DeletionSnapshot
+	}
 	// A gateway of release 0.2.0 sends no ID.
 	query := &runningQuery{id: cmp.Or(request.ID, rand.Text()), request: request, startedAt: time.Now(), progress: newQueryProgress(request.AcceptsPartials), cancel: cancel}
 	c.running.add(query)
@@ -105,6 +114,9 @@ func (c *Coordinator) Query(parent context.Context, request *queryclient.Request
 	default:
 		failure := apierror.From(err)
 		status.State, status.Error = api.QueryFailed, &api.ErrorDetail{Code: failure.Code, Message: failure.Message, Position: failure.Position}
+		if request.IsDeletionCount { // The message can quote the condition.
+			status.Error = &api.ErrorDetail{Code: failure.Code}
+		}
 	}
 	c.recordCost(query, response, err)
 	if !request.IsTail {

@@ -137,7 +137,7 @@ func checkListedRowCount(stage *plan.Plan, files []catalogclient.File) error {
 	}
 	rowCount := -stage.Offset
 	for index := range files {
-		if stage.TimeRange.Contains(worker.GetTimeRange(&files[index])) {
+		if files[index].Deletions == nil && stage.TimeRange.Contains(worker.GetTimeRange(&files[index])) {
 			rowCount += files[index].RowCount
 		}
 	}

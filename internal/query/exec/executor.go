@@ -37,6 +37,8 @@ type Options struct {
 	BorrowExecutor func() (*Executor, error)
 	// OldestRevision is that of the scanned files. The slices of a plan with a Grid record it.
 	OldestRevision int64
+	// Deletions select, by their TimeRange and Filter, the rows that scans skip. The executor may then scan only one file.
+	Deletions []*plan.Plan
 
 	// SpillLimits, if set, replaces DefaultSpillLimits, so that tests can spill small tables.
 	spillLimits aggregate.SpillLimits
@@ -66,6 +68,7 @@ type Executor struct {
 // NewExecutor returns an empty Executor. The caller must call Close.
 func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, options: options, scanner: scan.Scanner{Plan: p, DisableIndexes: options.DisableIndexes}, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
+	e.scanner.Deletions = scan.NewDeletionMatcher(options.Deletions)
 	e.spillLimits = cmp.Or(options.spillLimits, aggregate.DefaultSpillLimits)
 	e.runtime.Init(options.Budget, options.Yield, options.IsSourceVerified)
 	if e.rows = sort.NewRowCollector(p, &e.runtime); len(p.Grid) > 0 {

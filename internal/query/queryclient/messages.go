@@ -34,6 +34,9 @@ type Request struct {
 	AfterSnapshot, UntilSnapshot int64
 	// IsTail marks a poll of a tail, which shares its result with equal ones.
 	IsTail bool
+	// IsDeletionCount marks the count of a deletion's events. Its statement is not listed, and may have no subquery. With UntilSnapshot,
+	// it includes the events that later deletions hide.
+	IsDeletionCount bool `cbor:",omitempty"`
 	// AcceptsPartials asks the coordinator to compute partial results for OnProgress.
 	AcceptsPartials bool `cbor:",omitempty"`
 	// OnProgress, if not nil, is called periodically while the query runs, with a partial result if there is a new one. It may be

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +44,8 @@ type Query struct {
 	parallelScans *semaphore.Weighted
 	// startedRowGroups holds the fileTurn of each large file in progress.
 	startedRowGroups *semaphore.Weighted
+	// deletionMutex serializes the loading of predicates.
+	deletionMutex sync.Mutex
 	// These count what the query has added to the caches.
 	cachedRangeBytes                                      atomic.Int64
 	probedRowGroupCount, readAheadBytes, cachedBlockBytes atomic.Int64

@@ -27,11 +27,15 @@ const (
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
 // files is the group that it runs in. A probe, whose files are in the plan's order, narrows task.NeededRange for the next ones.
 func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.File, task *Task, maxTables int, files *lazyGroup) (queryresult.Partial, queryresult.Stats, error) {
+	deletions, err := q.loadDeletions(ctx, file)
+	if err != nil {
+		return nil, queryresult.Stats{}, err
+	}
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (queryresult.Partial, queryresult.Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
 		reader.isSliced = len(p.Grid) > 0
-		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
+		scan := fileScan{reader: reader, plan: p, deletions: deletions, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		partial, stats, err := scan.run(ctx)
 		if err == nil && task.IsProbe {
 			task.NeededRange = scan.neededRange
@@ -71,6 +75,7 @@ func isCorruption(err error) bool {
 type fileScan struct {
 	reader                 *fileReader
 	plan                   *plan.Plan
+	deletions              []*plan.Plan
 	maxScanners, maxTables int
 	// isEager is set if a probe fetches its row groups whole.
 	isProbe, isEager bool
@@ -281,6 +286,7 @@ func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
 func (s *fileScan) newScanner() *scanner {
 	thread := s.reader.query.NewThread()
 	created, options := &scanner{thread: thread, source: &source{fileReader: s.reader, thread: thread}}, thread.getOptions()
+	options.Deletions = s.deletions
 	if options.OldestRevision = s.reader.file.OldestRevision; !s.reader.isSmall() {
 		options.BorrowExecutor = func() (*exec.Executor, error) { return s.borrowTable(created) }
 	}

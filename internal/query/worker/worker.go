@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/overload"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
@@ -68,6 +69,7 @@ type Worker struct {
 	ranges                   *cache.Cache[rangeKey, []byte]
 	blocks                   *cache.Cache[blockKey, []byte]
 	timeFilters              *cache.Cache[rowGroupKey, *scan.TimeFilter]
+	deletions                *cache.Cache[string, *plan.Plan]
 	filters                  *cache.Cache[filterKey, bloom.Filter]
 
 	held heldOutputs
@@ -117,6 +119,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		timeFilters: cache.New[rowGroupKey, *scan.TimeFilter](config.CacheBytes / 32),
 		blocks:      cache.New[blockKey, []byte](config.BlockCacheBytes),
 		filters:     cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
+		deletions:   cache.New[string, *plan.Plan](deletionCacheBytes),
 		held:        heldOutputs{exchanges: map[ExchangeKey]*heldExchange{}},
 		tenants:     map[tenant.Ref]*tenantState{},
 	}

@@ -17,3 +17,14 @@ func (n *Node) ListReplicas() (replicas []queue.Replica) {
 	}
 	return replicas
 }
+
+// ListTrimmedOffsets returns the first retained offset of each replica that retains a record. It is read-only.
+func (n *Node) ListTrimmedOffsets() map[uint32]uint64 {
+	offsets := map[uint32]uint64{}
+	for _, g := range n.groupList {
+		if g.log.payloadBytes > 0 {
+			offsets[g.id] = g.log.base.position.Offset
+		}
+	}
+	return offsets
+}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -104,6 +105,10 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		return claims.readPrefix(request)
 	})
 	queue.ReadLogEnd.Handle(n.Mux, engines[slices.Index(classes, queue.ClassClaims)].readLogEnd)
+	processID := rand.Uint64()
+	queue.ReadErasureState.Handle(n.Mux, func(context.Context, *struct{}) (*queue.ErasureState, error) {
+		return engines[slices.Index(classes, queue.ClassData)].readErasureState(processID), nil
+	})
 	var running sync.WaitGroup
 	for _, e := range engines {
 		running.Go(func() { e.run(ctx) })
@@ -111,6 +116,14 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 	}
 	running.Wait()
 	return nil
+}
+
+func (e *engine) readErasureState(processID uint64) *queue.ErasureState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	state := &queue.ErasureState{ProcessID: processID, TrimmedOffsets: e.replicas.ListTrimmedOffsets()}
+	state.Uptime, state.ErasedUntil = e.log.GetErasureTimes()
+	return state
 }
 
 func listReplicas(engines []*engine) (replicas []queue.Replica) {

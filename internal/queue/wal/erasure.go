@@ -68,3 +68,25 @@ func (l *Log) takeOverdueSpare() (spare spareFile) {
 	}
 	return spare
 }
+
+// updateErasedUntilLocked is called while Maintain has no file detached. It does nothing while a write may be moving a spare.
+func (l *Log) updateErasedUntilLocked() {
+	if l.options.ErasureDelay == 0 || l.unattachedCount > 0 {
+		return
+	}
+	earliest := l.newErasureStateLocked()
+	for _, s := range l.logFiles {
+		earliest.mergeWith(s.erasure)
+	}
+	for _, spare := range l.spares {
+		earliest.mergeWith(spare.erasure)
+	}
+	l.erasedUntil = earliest.deadline - l.options.ErasureDelay
+}
+
+// GetErasureTimes returns an uptime by which all releases so far have happened, and one before which no file has a released payload.
+func (l *Log) GetErasureTimes() (uptime, erasedUntil time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.uptime, l.erasedUntil
+}

@@ -86,6 +86,8 @@ type Log struct {
 	unattachedCount int
 	// uptime is that of the last AdvanceClock.
 	uptime time.Duration
+	// erasedUntil is an uptime. No file has a payload that was released before it.
+	erasedUntil time.Duration
 }
 
 type logFile struct {

@@ -166,7 +166,9 @@ func (l *Log) Maintain() error {
 		}
 	}
 	l.mutex.Lock()
-	l.allocationFailed = allocationErr != nil
+	if l.allocationFailed = allocationErr != nil; errors.Join(errs...) == nil {
+		l.updateErasedUntilLocked()
+	}
 	l.mutex.Unlock()
 	return errors.Join(append(errs, allocationErr)...)
 }

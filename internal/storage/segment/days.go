@@ -37,14 +37,14 @@ func (g *RowGroup) findDay() (int64, bool) {
 // SplitDays returns the values of [MergeOptions.Days] that give each day of late or backfilled events a file of its own. Every row of
 // inputs is in exactly one of them, and none is empty. Days with few rows share a range.
 func (m *Merger) SplitDays(ctx context.Context, inputs []Input) ([]DayRange, error) {
-	groups, err := openRowGroups(ctx, inputs)
+	groups, err := m.openRemainingRows(ctx, inputs)
 	if err != nil {
 		return nil, err
 	}
 	rowCounts := map[int64]int{}
 	for _, group := range groups {
 		if day, isWhole := group.findDay(); isWhole {
-			rowCounts[day] += group.RowCount
+			rowCounts[day] += group.countRows()
 			continue
 		}
 		times, err := m.decodeTimes(ctx, &group)

@@ -45,6 +45,8 @@ func readExactRange(ctx context.Context, reader RangeReader, location Range) ([]
 type Input struct {
 	Reader           RangeReader
 	Size, FooterSize int64
+	// ErasedRows has, by row group, the rows that a merge leaves out.
+	ErasedRows map[int]batch.RowSet
 }
 
 func (i Input) readFooter(ctx context.Context) (*Footer, error) {
@@ -136,7 +138,7 @@ type mergeInput struct {
 // a time. It takes the inputs in order of time. An error that an input caused
 // is an [*InputError]. After an error the outputs are incomplete.
 func (m *Merger) Merge(ctx context.Context, output io.Writer, inputs []Input, options MergeOptions) (MergeResult, error) {
-	groups, err := openRowGroups(ctx, inputs)
+	groups, err := m.openRemainingRows(ctx, inputs)
 	if err == nil && options.ReserveMemory != nil {
 		var byteCount int
 		if byteCount, err = estimateMergeMemory(ctx, groups); err == nil {
@@ -260,6 +262,11 @@ func appendSelection(groups []inputRowGroup, group inputRowGroup, times []int64,
 			positions = append(positions, uint32(position))
 		}
 	}
+	return appendPositions(groups, group, times, positions)
+}
+
+// appendPositions appends the rows at positions among the selected rows of group, which have times.
+func appendPositions(groups []inputRowGroup, group inputRowGroup, times []int64, positions []uint32) []inputRowGroup {
 	if positions == nil {
 		return groups
 	}

@@ -29,6 +29,8 @@ type File struct {
 	// OldestRevision and NewestRevision bound the snapshots at which the file's rows first became visible. They equal
 	// Revision unless compaction wrote the file.
 	OldestRevision, NewestRevision int64
+	// Deletions is nil unless some of the file's rows may be hidden. Its footer and RowCount include those.
+	Deletions *Deletions `cbor:",omitempty"`
 }
 
 // FileID identifies the contents of a file forever, so it is a cache key that needs no invalidation.
@@ -84,4 +86,6 @@ type Listing struct {
 	// TotalFileCount counts the table's files at the snapshot, including those outside the time range.
 	TotalFileCount int
 	History        TableHistory
+	// Deletions has those of the table that may apply to Files.
+	Deletions Deletions `cbor:",omitempty"`
 }

@@ -21,8 +21,20 @@ const ingestWaitCatalogCount = 2
 // IngestWaitProcedure is the procedure behind [Client.WaitForIngest].
 var IngestWaitProcedure = rpc.Procedure[tenant.Ref, Version]("catalog/WaitForIngest")
 
+// CommitWaitProcedure is the procedure behind [Client.WaitForCommits]. It requires cluster version 3.
+var CommitWaitProcedure = rpc.Procedure[tenant.Ref, Version]("catalog/WaitForCommits")
+
 // WaitForIngest returns a snapshot that has every event of owner that was acknowledged before the call.
 func (c *Client) WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error) {
+	return c.callWait(ctx, IngestWaitProcedure, owner)
+}
+
+// WaitForCommits is WaitForIngest, but accepts a snapshot in which some of those events are quarantined.
+func (c *Client) WaitForCommits(ctx context.Context, owner tenant.Ref) (snapshot int64, err error) {
+	return c.callWait(ctx, CommitWaitProcedure, owner)
+}
+
+func (c *Client) callWait(ctx context.Context, procedure rpc.Procedure[tenant.Ref, Version], owner tenant.Ref) (snapshot int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, IngestWaitTimeout+time.Second)
 	defer cancel()
 	type outcome struct {
@@ -34,7 +46,7 @@ func (c *Client) WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot 
 	outcomes := make(chan outcome, len(catalogs))
 	for _, target := range catalogs {
 		go func() {
-			version, err := IngestWaitProcedure.Call(ctx, c.rpc, target.URL, &owner)
+			version, err := procedure.Call(ctx, c.rpc, target.URL, &owner)
 			outcomes <- outcome{version, err}
 		}()
 	}

@@ -161,6 +161,9 @@ func ReadListing(input io.Reader) (*Listing, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read listing: %w", err)
 	}
+	if len(header.Listing.Deletions) > 0 {
+		header.Listing.AttachDeletions()
+	}
 	return &header.Listing, nil
 }
 

@@ -218,7 +218,7 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err error) {
 	s.mutex.Lock()
 	owner, windows := t.tenant, t.listSavedWindows()
-	name, replacedNames := checkpoint.NewName(owner.Ref(), time.Now()), t.replacedNames
+	name, replacedNames := checkpoint.NewName(&owner, time.Now()), t.replacedNames
 	if t.hasChanged, t.hasFill = false, false; len(windows) == 0 {
 		s.mutex.Unlock()
 		return nil
@@ -251,11 +251,15 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	return nil
 }
 
-// listSavedWindows returns the windows that a checkpoint holds, most recently used first.
+// listSavedWindows returns the windows that a checkpoint holds, most recently used first. It omits those that may have deleted events.
 func (t *tenantWindows) listSavedWindows() (windows []savedWindow) {
 	var size int64
 	for element := t.byUse.Back(); element != nil; element = element.Prev() {
-		if w := element.Value.(*window); w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
+		w := element.Value.(*window)
+		if oldestSnapshot, _ := w.set.getSnapshots(); oldestSnapshot < t.tenant.DeletionSnapshot {
+			continue
+		}
+		if w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
 			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size
 		}
 	}

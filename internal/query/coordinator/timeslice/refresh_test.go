@@ -20,7 +20,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // countScannedRows checks the answer to request, and returns the rows that it scanned.
@@ -144,7 +143,7 @@ func TestSingleQueriesAndUnreadWindowsLeaveNoCheckpoint(t *testing.T) {
 			obsoleteCount int
 		}{{0, false, 0}, {0, true, 1}, {checkpoint.MaxAge, false, 1}} {
 			time.Sleep(test.age)
-			names, err := checkpoint.ListObsolete(x.t.Context(), x.storage.Store, location, func(tenant.Ref) bool { return test.isDeleted })
+			names, err := checkpoint.ListObsolete(x.t.Context(), x.storage.Store, location, func(checkpoint.Object) bool { return test.isDeleted })
 			require.NoError(x.t, err)
 			require.Len(x.t, names, test.obsoleteCount)
 		}

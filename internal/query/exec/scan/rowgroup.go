@@ -45,6 +45,8 @@ type RowGroup struct {
 	referencedRanges []segment.Range
 	// isOneGroup is set if every row belongs to the query's only group.
 	isOneGroup bool
+	// hiddenRows is nil unless a deletion matches some rows.
+	hiddenRows batch.RowSet
 	// sharedSelection is nil before ShareFields.
 	sharedSelection []uint32
 }

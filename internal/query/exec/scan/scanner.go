@@ -28,7 +28,9 @@ type Scanner struct {
 	DisableIndexes bool
 	// ExpectsMatches fetches the outputs of a row group with the columns of its filter, whatever their size.
 	ExpectsMatches bool
-	Stats          queryresult.ScanStats
+	// Deletions, if not nil, finds the rows that no filter may select.
+	Deletions *DeletionMatcher
+	Stats     queryresult.ScanStats
 }
 
 // FilterRowGroup opens the row group with the given index, and returns its rows that are within needed and satisfy the filter.
@@ -45,11 +47,15 @@ func (s *Scanner) FilterRowGroup(ctx context.Context, w *vector.Workspace, foote
 	return g, selection
 }
 
-// openRowGroup counts the row group with the given index as scanned.
+// openRowGroup counts the row group with the given index as scanned. It may release the arenas of w.
 func (s *Scanner) openRowGroup(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int) *RowGroup {
 	s.Stats.RowGroupsScanned++
 	s.Stats.RowsScanned += int64(footer.RowGroups[index].RowCount)
-	return &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index, indexes: pruner{Workspace: w, footer: footer, source: source}}
+	g := &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index, indexes: pruner{Workspace: w, footer: footer, source: source}}
+	if s.Deletions != nil {
+		g.hiddenRows = s.Deletions.FindRows(ctx, w, footer, source, index, &s.Stats)
+	}
+	return g
 }
 
 // rowFilter is the filter of a plan in one row group.
@@ -67,7 +73,7 @@ type rowFilter struct {
 func (s *Scanner) prepareFilter(g *RowGroup, needed plan.TimeRange) rowFilter {
 	bounds := GetTimeRange(g.getMetadata())
 	filter := rowFilter{group: g, needed: needed, predicates: s.Plan.Filter, isCut: !needed.Contains(bounds), isDivided: s.Plan.Grid.Divides(bounds)}
-	g.isOneGroup = !filter.isCut && !filter.isDivided && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
+	g.isOneGroup = g.hiddenRows == nil && !filter.isCut && !filter.isDivided && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
 	if !s.DisableIndexes {
 		filter.predicates = g.simplifyFilter(filter.predicates)
 	}
@@ -84,6 +90,9 @@ func (s *Scanner) applyFilter(filter *rowFilter) []uint32 {
 		if _, isAdmitted := getTimeFilter(g.source, g.index); isAdmitted {
 			g.source.(TimeFilterCache).PutTimeFilter(g.index, newTimeFilter(f))
 		}
+	}
+	if g.hiddenRows != nil {
+		removeRows(f, g.hiddenRows)
 	}
 	for _, predicate := range filter.predicates {
 		switch {

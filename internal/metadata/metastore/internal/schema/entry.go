@@ -26,6 +26,8 @@ func BuildSwapOps(swap *packmeta.Swap) ([]clientv3.Op, error) {
 	swapValue := ""
 	if swap.RestoresSoftDeletedRows {
 		swapValue = ReturnSwapValue
+	} else if swap.ErasesRows {
+		swapValue = ErasureSwapValue
 	}
 	ops := []clientv3.Op{clientv3.OpPut(EntryHeadKey, ""), clientv3.OpPut(EntrySwapKey, swapValue)}
 	for _, packs := range [][]*packmeta.Pack{swap.Add, swap.Update} {

@@ -61,8 +61,10 @@ const (
 	EntryHeadKey = EntryPrefix + "head"
 	// EntrySwapKey is compared and written by every swap.
 	EntrySwapKey = EntryPrefix + "swap"
-	// ReturnSwapValue is the value of EntrySwapKey after a swap with [packmeta.Swap.RestoresSoftDeletedRows]. It is empty after any other.
+	// ReturnSwapValue is the value of EntrySwapKey after a swap with [packmeta.Swap.RestoresSoftDeletedRows].
 	ReturnSwapValue = "returns-held"
+	// ErasureSwapValue is its value after any other with [packmeta.Swap.ErasesRows]. It is empty after the rest.
+	ErasureSwapValue = "erases"
 	// RemovedKeySuffix follows a pack's key to form the key of its removed items. They are a key of their own so that
 	// a swap writes a few bytes per input, not the input's whole segment list.
 	RemovedKeySuffix = "/removed"

@@ -1,0 +1,130 @@
+package erasure
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// MaxAppliedDeletions bounds the predicates that the queries and the merges of one tenant evaluate.
+	MaxAppliedDeletions = 32
+	// MaxPendingDeletions bounds the deletions of one tenant that are not erased.
+	MaxPendingDeletions = 500
+
+	codeTooManyDeletions = "too_many_deletions"
+)
+
+// CreateDeletion serves [catalogclient.CreateDeletionProcedure].
+func (m *Manager) CreateDeletion(ctx context.Context, request *catalogclient.DeletionRequest) (*int64, error) {
+	owner, id := request.Tenant, request.Deletion.ID
+	mutex, _ := m.creationMutexes.LoadOrStore(owner, new(sync.Mutex))
+	mutex.(*sync.Mutex).Lock()
+	defer mutex.(*sync.Mutex).Unlock()
+	if err := m.Entries.Sync(ctx); err != nil {
+		return nil, err
+	}
+	// An entry is deleted only after its record is written, so an earlier attempt shows in one of them.
+	entry, hasEntry := m.findEntry(owner, id)
+	record, err := m.Store.GetDeletion(ctx, owner, id)
+	if err == nil {
+		return &record.Snapshot, m.Store.UpdateDeletionRecord(ctx, owner, id, func(stored *metastore.DeletionRecord) {
+			stored.Matched = max(stored.Matched, request.Deletion.Matched)
+		})
+	} else if apierror.From(err).Class != apierror.NotFound {
+		return nil, err
+	}
+	if !hasEntry {
+		if entry, err = m.addEntry(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	if err := failpoint.Hit("controller/before-deletion-record"); err != nil {
+		return nil, err
+	}
+	return &entry.Revision, m.writeRecord(ctx, entry)
+}
+
+// addEntry uploads the predicate of request, and commits the entry that hides its events.
+func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionRequest) (entry packmeta.Entry, err error) {
+	owner, size := request.Tenant, int64(len(request.Predicate))
+	if err := m.checkLimits(ctx, owner); err != nil {
+		return entry, err
+	}
+	described, err := json.Marshal(request.Deletion)
+	if err != nil {
+		return entry, err
+	}
+	name, release, err := m.Rewriter.AcquireName(ctx)
+	if err != nil {
+		return entry, err
+	}
+	defer release()
+	pack := &packmeta.Pack{
+		Object: name, Size: size, Tier: packmeta.TierDeletion,
+		Segments: []packmeta.Segment{{Tenant: owner, Table: request.Deletion.Table, Size: size, Checksum: crc32c.Checksum(request.Predicate)}},
+		Deletion: &packmeta.Deletion{ID: request.Deletion.ID, MinTime: request.MinTime, MaxTime: request.MaxTime, Request: described},
+	}
+	if pack.Locations, err = m.Objects.Put(objstore.MarkAsReclaim(ctx), name, request.Predicate); err != nil {
+		return entry, apierror.New(apierror.Unavailable, "object_store_unavailable", "nothing was deleted, because the predicate could not be stored: %v", err)
+	}
+	err = m.Swapper.Commit(ctx, func(builder *swap.Builder) error {
+		if _, exists := m.findEntry(owner, request.Deletion.ID); !exists {
+			pack.Deletion.QuarantineEnds = m.findQuarantineEnds(owner)
+			builder.AddPack(pack, nil)
+		}
+		return nil
+	})
+	if entry, exists := m.findEntry(owner, request.Deletion.ID); exists || err != nil {
+		return entry, err
+	}
+	return entry, apierror.New(apierror.Unavailable, "timeout", "the deletion has advanced during the request: repeat the request")
+}
+
+func (m *Manager) checkLimits(ctx context.Context, owner tenant.Ref) error {
+	if len(m.Entries.ListDeletions(owner)) >= MaxAppliedDeletions {
+		return apierror.New(apierror.Throttled, codeTooManyDeletions,
+			"tenant %q has %d deletions whose files are not rewritten yet, which is the limit: wait, or join the conditions with OR or IN", owner.ID, MaxAppliedDeletions)
+	}
+	pendingCount, err := m.Store.CountPendingDeletions(ctx, owner)
+	if pendingCount >= MaxPendingDeletions {
+		return apierror.New(apierror.Throttled, codeTooManyDeletions,
+			"tenant %q has %d deletions that are not erased yet, which is the limit: wait, or join the conditions with OR or IN", owner.ID, MaxPendingDeletions)
+	}
+	return err
+}
+
+// findQuarantineEnds returns [packmeta.Deletion.QuarantineEnds]. REQUIRES: the caller builds a swap, so no record moves or is replayed.
+func (m *Manager) findQuarantineEnds(owner tenant.Ref) map[uint32]uint64 {
+	ends := map[uint32]uint64{}
+	for entry := range m.Entries.Entries(packmeta.TierWriter, packmeta.TierWriter) {
+		for _, record := range entry.LiveQuarantined {
+			if record.Tenant == owner {
+				ends[record.Partition] = max(ends[record.Partition], record.QueueOffset+1)
+			}
+		}
+	}
+	return ends
+}
+
+// writeRecord stores the first record of the deletion with entry, unless there is one.
+func (m *Manager) writeRecord(ctx context.Context, entry packmeta.Entry) error {
+	record := metastore.DeletionRecord{Tenant: entry.GetDeletedStream().Tenant, Snapshot: entry.Revision, MinTime: entry.Deletion.MinTime, MaxTime: entry.Deletion.MaxTime}
+	if err := json.Unmarshal(entry.Deletion.Request, &record.Deletion); err != nil {
+		return fmt.Errorf("decode the request in the entry of %s: %w", entry.Object, err)
+	}
+	record.State, record.WaitingFor = api.DeletionHidden, api.StageFiles
+	return m.Store.CreateDeletionRecord(ctx, record)
+}

@@ -1,0 +1,244 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/query/deletion"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	maxPredicateBytes = 64 << 10
+	maxReferenceBytes = 200
+	// hideTimeout bounds the controller's part of a deletion: an upload, a swap and a write.
+	hideTimeout = 20 * time.Second
+)
+
+// EventCounter counts the events of a deletion. It calls prepare with its request before it sends that.
+type EventCounter func(ctx context.Context, caller auth.Caller, filter api.EventFilter, prepare func(*queryclient.Request)) (int64, *queryclient.Response, error)
+
+// createDeletion serves POST /v1/deletions.
+func (a *API) createDeletion(w http.ResponseWriter, r *http.Request, caller auth.Caller, count EventCounter) error {
+	var request api.DeletionRequest
+	if err := httpapi.ReadJSON(r, &request); err != nil {
+		return err
+	}
+	if err := cmp.Or(validateDeletion(request), a.requireClusterVersion3("events can be deleted")); err != nil {
+		return err
+	}
+	table, err := caller.FindTable(request.Table)
+	if err != nil {
+		return err
+	}
+	d := &deletionCall{API: a, count: count, caller: caller, filter: request.EventFilter, reply: api.Deletion{
+		State: api.DeletionDryRun, Table: table, Reference: request.Reference, Key: caller.Credential.KeyHash.FormatID(),
+	}}
+	if request.DryRun {
+		_, err = d.countEvents(r.Context())
+	} else {
+		d.reply.ID = a.deriveDeletionID(r.Header.Get("Idempotency-Key"), request)
+		err = a.runTenantChange(w, r, caller, summarizeDeletion(request), func() error { return d.deleteEvents(r.Context(), w.Header()) })
+	}
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, d.reply)
+}
+
+func validateDeletion(request api.DeletionRequest) error {
+	newError := func(format string, arguments ...any) error {
+		return apierror.New(apierror.Invalid, "invalid_request", format, arguments...)
+	}
+	switch size := len(request.Where) + len(request.Search); {
+	case request.Table == "":
+		return newError(`the request has no "table"`)
+	case strings.TrimSpace(request.Where+request.Search) == "":
+		return newError(`the request has neither "where" nor "search": to delete every event of the time range, send "where": "true"`)
+	case size > maxPredicateBytes:
+		return newError(`"where" and "search" have %d bytes: the limit is %d`, size, maxPredicateBytes)
+	case len(request.Reference) > maxReferenceBytes:
+		return newError(`"reference" has %d bytes: the limit is %d`, len(request.Reference), maxReferenceBytes)
+	}
+	return nil
+}
+
+// summarizeDeletion returns request for the audit log, without its predicate.
+func summarizeDeletion(request api.DeletionRequest) string {
+	request.Where, request.Search = "", ""
+	summary, _ := json.Marshal(request) // It was decoded from JSON.
+	return string(summary)
+}
+
+// deriveDeletionID returns the same ID for equal requests with the same idempotencyKey, unless that is empty. The ID outlives the
+// predicate, so it is keyed: a plain hash would confirm a guess.
+func (a *API) deriveDeletionID(idempotencyKey string, request api.DeletionRequest) string {
+	hash := hmac.New(sha256.New, a.node.Credentials.DeriveKeys("deletion ID")[0])
+	_ = json.NewEncoder(hash).Encode([]any{cmp.Or(idempotencyKey, rand.Text()), request})
+	return fmt.Sprintf("%.12x", hash.Sum(nil))
+}
+
+// deletionCall is one request to count or delete events.
+type deletionCall struct {
+	*API
+	count  EventCounter
+	caller auth.Caller
+	filter api.EventFilter
+	reply  api.Deletion
+	// query is the statement of the count.
+	query plan.Request
+}
+
+// countEvents completes d.reply from a snapshot that has every acknowledged event, and returns that snapshot.
+func (d *deletionCall) countEvents(ctx context.Context) (snapshot int64, err error) {
+	if snapshot, err = d.Catalog.WaitForCommits(ctx, d.caller.Ref()); err != nil {
+		return 0, err
+	}
+	d.reply.CreatedAt = clock.Now().UTC()
+	d.filter.End = cmp.Or(d.filter.End, new(d.reply.CreatedAt))
+	count, response, err := d.count(ctx, d.caller, d.filter, func(request *queryclient.Request) {
+		request.MinSnapshot, d.query = snapshot, request.Query
+	})
+	if err != nil {
+		return 0, err
+	}
+	d.reply.Matched, d.reply.TimeRange, d.reply.Warnings = count, d.filter.TimeRange, response.Result.Warnings
+	return response.Snapshot, nil
+}
+
+// deleteEvents returns nil once no query returns the events, and no restore brings them back. It names the deletion in header.
+func (d *deletionCall) deleteEvents(ctx context.Context, header http.Header) error {
+	record, err := d.Records.GetDeletion(ctx, d.caller.Ref(), d.reply.ID)
+	if err != nil && apierror.From(err).Class == apierror.NotFound {
+		if err = d.hideEvents(ctx); err == nil {
+			record, err = d.Records.GetDeletion(ctx, d.caller.Ref(), d.reply.ID)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	record.Warnings = d.reply.Warnings
+	d.reply = record.Deletion
+	header.Set("Location", "/v1/deletions/"+record.ID)
+	if err := d.RefreshView(ctx); err != nil {
+		return err
+	}
+	var logErr error
+	var group sync.WaitGroup
+	group.Go(func() {
+		logErr = d.waitForChangeLog(ctx, fmt.Sprintf("deletion %s is in force, but a restore could undo it", record.ID))
+	})
+	confirmationErr := d.confirmDeletion(ctx, record.ID)
+	group.Wait()
+	return cmp.Or(logErr, confirmationErr)
+}
+
+// hideEvents counts the events and has the controller hide them. The count comes first, so a predicate that fails or takes too long
+// deletes nothing.
+func (d *deletionCall) hideEvents(ctx context.Context) error {
+	countedSnapshot, err := d.countEvents(ctx)
+	if err != nil {
+		return err
+	}
+	request := &catalogclient.DeletionRequest{Tenant: d.caller.Ref(), Deletion: d.reply, MinTime: math.MinInt64, MaxTime: max(*d.query.End, math.MinInt64+1) - 1}
+	if request.Deletion.Warnings = nil; d.query.Start != nil {
+		request.MinTime = *d.query.Start
+	}
+	if request.Predicate, err = deletion.EncodePredicate(d.query); err != nil {
+		return err
+	}
+	snapshot, err := d.callController(ctx, request)
+	if err != nil {
+		return err
+	}
+	// The deletion also covers what was committed during the count. A catalog lists those commits for three minutes.
+	addedCount, _, err := d.count(ctx, d.caller, d.filter, func(added *queryclient.Request) {
+		added.Query, added.AfterSnapshot, added.UntilSnapshot = d.query, countedSnapshot, snapshot-1
+	})
+	if err != nil {
+		d.node.Logger.Warn("the count of a deletion lacks the events that were committed during it", "tenant", d.caller.ID, "deletion", d.reply.ID, "code", apierror.From(err).Code)
+	} else if request.Deletion.Matched += addedCount; addedCount > 0 {
+		_, err = d.callController(ctx, request)
+		return err
+	}
+	return nil
+}
+
+func (d *deletionCall) callController(ctx context.Context, request *catalogclient.DeletionRequest) (snapshot int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, hideTimeout)
+	defer cancel()
+	return d.Catalog.CreateDeletion(ctx, request)
+}
+
+// confirmDeletion returns nil once no query can read a snapshot from before the tenant's last deletion. Each query passes a gateway
+// and a catalog, and either refuses such a snapshot, so all nodes of one of these roles must have saved the tenant's record.
+func (a *API) confirmDeletion(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	roles := []string{a.node.Role, catalogclient.Role}
+	results := make(chan []clusterview.Node, len(roles))
+	for _, role := range roles {
+		go func() {
+			results <- slices.DeleteFunc(a.Peers.ConfirmTenants(ctx, role), func(n clusterview.Node) bool { return n.Role != role })
+		}()
+	}
+	var names []string
+	for range roles {
+		unconfirmed := <-results
+		if len(unconfirmed) == 0 {
+			return nil
+		}
+		for _, n := range unconfirmed {
+			names = append(names, n.Name)
+		}
+	}
+	return apierror.New(apierror.Unavailable, "deletion_unconfirmed",
+		"deletion %s is in force, but the nodes %v do not answer, and may return its events to queries with allow_stale; repeat the request", id, slices.Sorted(slices.Values(names)))
+}
+
+// getDeletion serves GET /v1/deletions/{id}.
+func (a *API) getDeletion(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+	record, err := a.Records.GetDeletion(r.Context(), caller.Ref(), r.PathValue("id"))
+	if err == nil {
+		err = checkTables(caller, tenant.TableSet{record.Table})
+	}
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, record.Deletion)
+}
+
+// listDeletions serves GET /v1/deletions.
+func (a *API) listDeletions(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+	records, err := a.Records.ListDeletions(r.Context(), caller.Ref())
+	if err != nil {
+		return err
+	}
+	list := api.DeletionList{Deletions: []api.Deletion{}}
+	for _, record := range records {
+		if caller.AllowedTables.Allows(record.Table) {
+			list.Deletions = append(list.Deletions, record.Deletion)
+		}
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, list)
+}

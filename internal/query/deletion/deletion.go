@@ -1,0 +1,50 @@
+// Package deletion encodes the predicate of a request to delete events, and compiles it for the query workers that hide those events
+// and the compactors that remove them. docs/formats/deletion.md specifies the object.
+package deletion
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/manifest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const formatVersion = 1
+
+// storedPredicate holds the fields of a plan.Request that a count of events sets.
+type storedPredicate struct {
+	Version int    `json:"version"`
+	SQL     string `json:"sql"`
+	Start   *int64 `json:"start,omitempty"`
+	End     *int64 `json:"end,omitempty"`
+	Now     int64  `json:"now"`
+}
+
+// EncodePredicate returns the object of the deletion whose events request counts.
+func EncodePredicate(request plan.Request) ([]byte, error) {
+	return json.Marshal(storedPredicate{Version: formatVersion, SQL: request.SQL, Start: request.Start, End: request.End, Now: request.Now})
+}
+
+// ReadPredicate returns the contents of the object of deletion, from any intact copy.
+func ReadPredicate(ctx context.Context, store manifest.Store, flow objstore.Flow, deletion catalogclient.Deletion) ([]byte, error) {
+	pack := &packmeta.Pack{Object: deletion.Object, Locations: deletion.Locations, Tier: packmeta.TierDeletion}
+	return manifest.ReadVerifiedRange(ctx, store, flow, pack, 0, deletion.Size, deletion.Checksum)
+}
+
+// CompilePredicate returns the plan whose TimeRange and Filter select the deleted events. Its errors are logged, so they do not quote data.
+func CompilePredicate(data []byte) (*plan.Plan, error) {
+	var stored storedPredicate
+	if err := json.Unmarshal(data, &stored); err != nil || stored.Version != formatVersion {
+		return nil, fmt.Errorf("the predicate of a deletion is malformed, or has version %d: expected %d", stored.Version, formatVersion)
+	}
+	compiled, err := plan.Compile(plan.Request{SQL: stored.SQL, Start: stored.Start, End: stored.End, Now: stored.Now})
+	if err != nil {
+		return nil, fmt.Errorf("the predicate of a deletion, of %d bytes, does not compile", len(stored.SQL))
+	}
+	return compiled, nil
+}
