@@ -40,14 +40,18 @@ type cellTable struct {
 type cell struct {
 	bounds         plan.TimeRange
 	oldestRevision int64
-	// One of groups and rows is nil.
+	// Only one of these is set.
 	groups *aggregate.GroupTable
+	kept   *aggregate.KeptRows
 	rows   *sort.RowCollector
 }
 
 func (c *cell) getState() scanState {
-	if c.groups != nil {
+	switch {
+	case c.groups != nil:
 		return c.groups
+	case c.kept != nil:
+		return c.kept
 	}
 	return c.rows
 }
@@ -57,9 +61,12 @@ func (t *cellTable) extendCell(start int64, bounds plan.TimeRange, oldestRevisio
 	c, e := t.cells[start], t.executor
 	if c == nil {
 		e.runtime.Memory.Charge(cellOverhead)
-		if c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); t.plan.Shape == plan.Events {
+		switch c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); {
+		case t.plan.Shape == plan.Events:
 			c.rows = new(sort.NewRowCollector(t.plan, &e.runtime))
-		} else {
+		case t.plan.Grid.KeepsRows(start):
+			c.kept = aggregate.NewKeptRows(t.plan, &e.runtime)
+		default:
 			c.groups = aggregate.NewGroupTable(t.plan, &e.runtime, &e.spillLimits)
 		}
 		t.cells[start] = c
@@ -91,12 +98,14 @@ func (t *cellTable) addRows(f *vector.Frame, g *scan.RowGroup, bounds plan.TimeR
 			continue
 		}
 		mark, frame := f.StepArena.GetMark(), &vector.Frame{Workspace: f.Workspace, Input: g, Selection: part.selection}
-		switch c := t.extendCell(part.cell.Min, part.bounds, oldestRevision); t.plan.Shape {
-		case plan.Events:
+		switch c := t.extendCell(part.cell.Min, part.bounds, oldestRevision); {
+		case c.rows != nil:
 			c.rows.AddRows(frame, g)
-		case plan.Groups:
+		case c.kept != nil:
+			c.kept.AddRows(frame)
+		case t.plan.Shape == plan.Groups:
 			c.groups.AddRows(frame)
-		case plan.Fields:
+		default:
 			g.SummarizeFields(part.selection, c.groups.AddRows)
 		}
 		f.StepArena.ReleaseTo(mark)

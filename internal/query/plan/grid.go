@@ -13,6 +13,8 @@ type Grid []GridSpan
 type GridSpan struct {
 	TimeRange
 	Width int64
+	// KeepsRows leaves the rows of each cell unaggregated. It requires a plan with ListInputFields.
+	KeepsRows bool `cbor:",omitempty"`
 }
 
 // GetCell returns the cell of time. REQUIRES: time is in s.
@@ -50,10 +52,17 @@ func (g Grid) Overlaps(bounds TimeRange) bool {
 	return exists || cell.Max < bounds.Max
 }
 
-// Divides reports whether bounds has times on both sides of a cell's edge. It is false for an empty grid.
+// KeepsRows reports whether time is in a span with KeepsRows.
+func (g Grid) KeepsRows(time int64) bool {
+	index := sort.Search(len(g), func(index int) bool { return g[index].Max >= time })
+	return index < len(g) && g[index].Min <= time && g[index].KeepsRows
+}
+
+// Divides reports whether the times of rows within bounds matter: bounds has times on both sides of a cell's edge, or its cell keeps
+// rows. It is false for an empty grid.
 func (g Grid) Divides(bounds TimeRange) bool {
 	cell, _ := g.FindCell(bounds.Min)
-	return cell.Max < bounds.Max
+	return cell.Max < bounds.Max || g.KeepsRows(bounds.Min)
 }
 
 // WithGrid returns a copy of p that reads the times of grid in place of its TimeRange. A plan with a TimeOrder reads all times

@@ -72,6 +72,7 @@ func loadRange(stored [2]int64) plan.TimeRange { return plan.TimeRange{Min: stor
 func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
 	body := storedCheckpoint{Identity: identity}
 	for _, w := range windows {
+		w.set = w.set.withoutKeptRows() // They are large, and the start soon passes them.
 		stored := storedWindow{
 			Key: w.key, Bounds: storeRange(w.bounds), UsedAt: w.usedAt.UnixNano(), UpdatedAt: w.set.updatedAt, Cutoff: w.set.cutoff, FieldBounds: map[int][2]int64{},
 		}

@@ -1,6 +1,7 @@
 package timeslice
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -9,10 +10,12 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
 
-// division replaces a wide cell by narrow ones before the start of the window cuts it, which would make a refresh scan it.
+// division replaces a wide cell by narrow ones before the start of the window cuts it, which would make a refresh scan it, or narrow
+// ones by their rows.
 // It runs without the window's lock, so refreshes continue meanwhile. The next of them advances the new leaves.
 type division struct {
-	bounds plan.TimeRange
+	bounds    plan.TimeRange
+	keepsRows bool
 	// set has the steps so far.
 	set    *sliceSet
 	cancel context.CancelFunc
@@ -23,23 +26,23 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	if finished.Plan.TimeOrder != plan.Unordered || finished.bounds.Min == math.MinInt64 {
 		return
 	}
-	cell, exists := findSeedToDivide(finished.set, finished.bounds)
-	if !exists && w.hasMoved {
-		cell, exists = finished.resolution.findCellToDivide(finished.set)
-	}
 	s, shared := w.store, w.window
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !exists || shared.division != nil || shared.element == nil || shared.owner.divisionCount >= maxDivisionCount {
+	if shared.division != nil || shared.element == nil || shared.owner.divisionCount >= maxDivisionCount {
+		return
+	}
+	cell, exists := w.chooseDivisionLocked(finished)
+	if !exists {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	started := &division{bounds: cell.TimeRange, set: &sliceSet{alignment: finished.set.alignment}, cancel: cancel}
+	started := &division{bounds: cell.TimeRange, keepsRows: cell.KeepsRows, set: &sliceSet{alignment: finished.set.alignment}, cancel: cancel}
 	shared.division = started
 	shared.owner.divisionCount++
 	u := &update{
 		Request: finished.Request, store: s, set: started.set, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
-		width: cell.Width, isFill: true, isDivision: true,
+		width: cell.Width, keepsRows: cell.KeepsRows, isFill: true, isDivision: true,
 	}
 	// The scanner of finished is still open, so the divisions of a dashboard's panels wait for each other.
 	u.Snapshot, u.scanner = 0, u.OpenScanner()
@@ -52,6 +55,22 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 			shared.division = nil
 		}
 	}()
+}
+
+// chooseDivisionLocked returns the range that is due for a division, with its new cells.
+func (w *Window) chooseDivisionLocked(finished *update) (cell plan.GridSpan, exists bool) {
+	set, start := finished.set, finished.bounds.Min
+	if cell, exists = findSeedToDivide(set, finished.bounds); exists || w.startMove <= 0 {
+		return cell, exists
+	}
+	keptDuration := w.getKeptDurationLocked(finished)
+	if keptDuration > 0 {
+		if cell, exists = set.findRowsToKeep(start, w.getKeptLead(), keptDuration); exists {
+			return cell, true
+		}
+	}
+	// A cell whose rows will be kept whole needs no narrower cells before that.
+	return finished.resolution.findCellToDivide(set, keptDuration)
 }
 
 // findSeedToDivide returns the span of a first query's slice if the window is likely to slide.
@@ -69,17 +88,28 @@ func (w *Window) runDivision(ctx context.Context, running *division, u *update) 
 	closeScanner := sync.OnceFunc(u.scanner.Close)
 	defer closeScanner()
 	for isComplete := false; !isComplete; {
-		if isComplete, err = u.runStep(ctx); err != nil {
+		if isComplete, err = u.runStep(ctx); err != nil && u.keepsRows {
+			// The slices remain valid. The rows may have exceeded the query's memory, so the next attempt keeps fewer.
+			s.mutex.Lock()
+			shared.bytesPerRow = 2 * max(shared.bytesPerRow, minBytesPerRow)
+			s.mutex.Unlock()
+			return err
+		} else if err != nil {
 			return w.classifyError(ctx, err)
 		}
 		s.mutex.Lock()
 		isUsed := shared.element != nil && time.Since(shared.usedAt) < idleAge
-		running.set = u.set
+		if running.set = u.set; u.keepsRows {
+			shared.noteKeptRowsLocked(u.set)
+		}
 		s.mutex.Unlock()
-		if u.set.computeSize() > s.capacity/windowSizeDivisor {
+		switch size := u.set.computeSize(); {
+		case u.keepsRows && size > 2*s.capacity/rowBudgetDivisor:
+			return ErrUnavailable
+		case size > s.capacity/windowSizeDivisor:
 			s.bypass(shared)
 			return ErrUnavailable
-		} else if !isUsed && !isComplete {
+		case !isUsed && !isComplete:
 			return context.Canceled
 		}
 	}
@@ -101,15 +131,17 @@ func (w *Window) runDivision(ctx context.Context, running *division, u *update) 
 
 func (d *division) applyTo(set *sliceSet) *sliceSet {
 	set = set.clone()
-	set.replaceRange(d.bounds, d.set)
+	if set.replaceRange(d.bounds, d.set); d.keepsRows {
+		set.rowsPerSecond = cmp.Or(d.set.rowsPerSecond, set.rowsPerSecond)
+	}
 	return set
 }
 
 // takeOverDivisionLocked returns the set from which an update with the given start begins. If that start has reached the cell of a
-// running division, the update continues its work.
+// running division, the update continues its work. Kept rows only replace narrow cells, which serve meanwhile.
 func (w *window) takeOverDivisionLocked(start int64) *sliceSet {
 	running := w.division
-	if running == nil || start <= running.bounds.Min {
+	if running == nil || running.keepsRows || start <= running.bounds.Min {
 		return w.set
 	}
 	running.cancel()

@@ -39,6 +39,7 @@ var panelStatements = []string{
 	"SELECT max(n), count(*) FROM (SELECT user, count(*) AS n FROM logs WHERE RANGE GROUP BY 1)",
 	"SELECT service, count(*) FROM logs WHERE RANGE AND user IN (SELECT user FROM logs WHERE RANGE AND duration < 5) GROUP BY 1",
 	"DESCRIBE logs WHERE RANGE",
+	"SELECT user % 2, count(DISTINCT service), min(duration), arg_min(message, _time), count(absent) FROM logs WHERE RANGE GROUP BY 1",
 }
 
 // panel is a statement with a way to state its range.

@@ -135,6 +135,16 @@ func getOldestRevision(files []catalogclient.File) int64 {
 	return oldest
 }
 
+// estimateRowCount returns the rows that files have within bounds if each is uniform over its times.
+func estimateRowCount(files []catalogclient.File, bounds plan.TimeRange) (rowCount float64) {
+	for index := range files {
+		if times := worker.GetTimeRange(&files[index]); times.Overlaps(bounds) {
+			rowCount += float64(files[index].RowCount) * (float64(getDuration(times.Intersect(bounds))) + 1) / (float64(getDuration(times)) + 1)
+		}
+	}
+	return rowCount
+}
+
 // findStepStart returns the time from which gaps hold about maxRowCount rows of files, or math.MinInt64 if that is all of them.
 // It orders files by their newest time, since one late event moves the oldest.
 func findStepStart(files []catalogclient.File, gaps []plan.TimeRange, maxRowCount int64) int64 {
@@ -147,9 +157,8 @@ func findStepStart(files []catalogclient.File, gaps []plan.TimeRange, maxRowCoun
 		bounds, added := worker.GetTimeRange(&files[index]), estimate{}
 		first, _ := slices.BinarySearchFunc(gaps, bounds.Min, func(gap plan.TimeRange, time int64) int { return cmp.Compare(gap.Max, time) })
 		for ; first < len(gaps) && gaps[first].Min <= bounds.Max; first++ {
-			common := gaps[first].Intersect(bounds)
-			added.newestTime = common.Max
-			added.rowCount += float64(files[index].RowCount) * (float64(getDuration(common)) + 1) / (float64(getDuration(bounds)) + 1)
+			added.newestTime = min(gaps[first].Max, bounds.Max)
+			added.rowCount += estimateRowCount(files[index:index+1], gaps[first])
 		}
 		if added.rowCount > 0 {
 			estimates = append(estimates, added)

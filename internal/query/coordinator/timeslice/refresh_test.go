@@ -247,10 +247,11 @@ func TestUnalignedStartSkipsRowGroupsThatOnlyALateEventExtends(t *testing.T) {
 			x.storage.CompactFiles(x.t, logs, []catalogclient.File{x.commitEvents(100, age-time.Minute, age), x.commitEvents(1, 61*time.Minute, 61*time.Minute)})
 		}
 		time.Sleep(time.Second)
-		x.fillWindow(newRequest(sumSQL, time.Hour))
+		const sql = "SELECT sequence FROM logs ORDER BY sequence LIMIT 3" // It cannot keep rows.
+		x.fillWindow(newRequest(sql, time.Hour))
 		for step := range 10 {
 			time.Sleep(10 * time.Second)
-			if scannedCount := x.countScannedRows(newRequest(sumSQL, time.Hour)); step > 0 {
+			if scannedCount := x.countScannedRows(newRequest(sql, time.Hour)); step > 0 {
 				require.Equal(x.t, 1000, scannedCount)
 			}
 		}

@@ -71,6 +71,7 @@ func sumSliceSizes(list []slice) (byteCount int64) {
 //  2. The leaves in a span hold exactly the matching events that the table had there at the span's snapshot. They name no file,
 //     so compaction cannot invalidate them.
 //  3. A rollup is the merge of the leaves within its bounds, and overlaps no other leaf.
+//  4. The leaves in a span with KeepsRows have only pieces of aggregate.KeptRows.
 type sliceSet struct {
 	spans           []span
 	leaves, rollups []slice
@@ -78,6 +79,8 @@ type sliceSet struct {
 	fieldBounds map[int]plan.TimeRange
 	// alignment divides each start of the window in this process. It is 0 before the first.
 	alignment int64
+	// rowsPerSecond estimates the rate of the table at the start of the window. It is 0 until an update has listed those files.
+	rowsPerSecond float64
 	// updatedAt is the wall time of the last update, in Unix nanoseconds.
 	updatedAt int64
 	// cutoff, unless nil, is the time of the last row that a plan with a TimeOrder needs. Its only leaf may lack older ones.
@@ -144,7 +147,8 @@ func (s *sliceSet) splitSpan(time int64) {
 func (s *sliceSet) joinSpans() {
 	joined := s.spans[:0]
 	for _, next := range s.spans {
-		if last := len(joined) - 1; last >= 0 && joined[last].Max+1 == next.Min && joined[last].Width == next.Width && next.Width != 0 && joined[last].Snapshot == next.Snapshot {
+		if last := len(joined) - 1; last >= 0 && joined[last].Max+1 == next.Min && joined[last].Width == next.Width && next.Width != 0 &&
+			joined[last].KeepsRows == next.KeepsRows && joined[last].Snapshot == next.Snapshot {
 			joined[last].Max = next.Max
 		} else {
 			joined = append(joined, next)
@@ -167,9 +171,9 @@ func (s *sliceSet) removeRange(bounds plan.TimeRange) {
 	s.spans = slices.DeleteFunc(s.spans, func(covered span) bool { return bounds.Contains(covered.TimeRange) })
 }
 
-// restrictRange removes what is outside bounds, and the leaves that it cuts.
+// restrictRange removes what is outside bounds, and the leaves that it cuts, except one at its start that keeps rows.
 func (s *sliceSet) restrictRange(bounds plan.TimeRange) {
-	if bounds.Min > math.MinInt64 {
+	if s.restrictKeptRows(bounds.Min); bounds.Min > math.MinInt64 {
 		s.removeRange(plan.TimeRange{Min: math.MinInt64, Max: bounds.Min - 1})
 	}
 	if bounds.Max < math.MaxInt64 {

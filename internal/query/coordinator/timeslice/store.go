@@ -81,7 +81,7 @@ type Dependencies struct {
 //
 // Invariants:
 //  1. size is the sum of the windows' sizes, and at most capacity.
-//  2. Eviction takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
+//  2. Eviction first drops kept rows. It then takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
 type Store struct {
 	Dependencies
 	capacity int64
@@ -91,9 +91,11 @@ type Store struct {
 	// isDirectoryListed is closed once the first listing of the checkpoints has ended.
 	isDirectoryListed chan struct{}
 
-	mutex   sync.Mutex // guards the fields below, and those of all tenantWindows and windows
-	size    int64
-	tenants map[tenant.Ref]*tenantWindows
+	mutex sync.Mutex // guards the fields below, and those of all tenantWindows and windows
+	// size includes keptRowBytes, which is that of keepingWindows.
+	size, keptRowBytes int64
+	keepingWindows     map[*window]struct{}
+	tenants            map[tenant.Ref]*tenantWindows
 	// directory has the name of each tenant's newest checkpoint, as of the last listing.
 	directory map[tenant.Ref]string
 }
@@ -126,7 +128,9 @@ type window struct {
 	mayBePanel  bool
 	bypassUntil time.Time
 	set         *sliceSet
-	size        int64
+	// size includes keptRowBytes. bytesPerRow is what the last division has kept for each row of the table.
+	size, keptRowBytes int64
+	bytesPerRow        float64
 	// element is in owner.byUse, or nil after eviction.
 	element *list.Element
 	updateState
@@ -134,7 +138,10 @@ type window struct {
 
 // NewStore returns a store of capacity bytes. With a capacity of zero, it opens no window.
 func NewStore(capacity int64, dependencies Dependencies) *Store {
-	s := &Store{Dependencies: dependencies, capacity: capacity, tenants: map[tenant.Ref]*tenantWindows{}, isDirectoryListed: make(chan struct{})}
+	s := &Store{
+		Dependencies: dependencies, capacity: capacity, tenants: map[tenant.Ref]*tenantWindows{}, keepingWindows: map[*window]struct{}{},
+		isDirectoryListed: make(chan struct{}),
+	}
 	s.metrics, s.readBytes = newMetrics(s, dependencies.Metrics), semaphore.NewWeighted(maxCheckpointBytes)
 	return s
 }
@@ -152,7 +159,8 @@ type Window struct {
 	IsRepeated, IsBypassed bool
 	store                  *Store
 	window                 *window
-	hasMoved               bool
+	// startMove is the distance from the start of the previous query.
+	startMove int64
 }
 
 // isSliceable excludes the plans that page through events or stop early at the oldest ones.
@@ -188,7 +196,7 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, may
 		}
 		t.byUse.MoveToBack(w.element)
 	}
-	opened := &Window{IsRepeated: w.isRepeated, IsBypassed: now.Before(w.bypassUntil), store: s, window: w, hasMoved: p.TimeRange.Min > w.bounds.Min}
+	opened := &Window{IsRepeated: w.isRepeated, IsBypassed: now.Before(w.bypassUntil), store: s, window: w, startMove: subtractSaturating(p.TimeRange.Min, w.bounds.Min)}
 	w.bounds, w.usedAt = p.TimeRange, now
 	return opened
 }
@@ -277,22 +285,43 @@ func (s *Store) removeWindowLocked(w *window) {
 	if t.plans[w.key] = slices.DeleteFunc(t.plans[w.key], func(other *window) bool { return other == w }); len(t.plans[w.key]) == 0 {
 		delete(t.plans, w.key)
 	}
-	s.size, t.size, w.element = s.size-w.size, t.size-w.size, nil
+	s.resizeWindowLocked(w, 0, 0)
+	w.element = nil
+}
+
+func (s *Store) resizeWindowLocked(w *window, size, keptRowBytes int64) {
+	s.size, w.owner.size, w.size = s.size+size-w.size, w.owner.size+size-w.size, size
+	s.keptRowBytes, w.keptRowBytes = s.keptRowBytes+keptRowBytes-w.keptRowBytes, keptRowBytes
+	if keptRowBytes > 0 {
+		s.keepingWindows[w] = struct{}{}
+	} else {
+		delete(s.keepingWindows, w)
+	}
 }
 
 // publishLocked makes set the content of w, and evicts windows if necessary. It reports false if w is too large or was evicted.
 func (s *Store) publishLocked(w *window, set *sliceSet) bool {
+	_, keptRowBytes := set.measureKeptRows()
+	if keptRowBytes > 2*s.capacity/rowBudgetDivisor {
+		set, keptRowBytes = set.withoutKeptRows(), 0
+	}
 	size := set.computeSize()
-	fits := size <= s.capacity/windowSizeDivisor
+	fits := size-keptRowBytes <= s.capacity/windowSizeDivisor
 	if !fits {
-		set, size, w.bypassUntil = &sliceSet{}, 0, time.Now().Add(bypassDuration)
+		set, size, keptRowBytes, w.bypassUntil = &sliceSet{}, 0, 0, time.Now().Add(bypassDuration)
 		s.metrics.bypasses.Inc()
 	}
 	if w.set = set; w.element == nil {
 		return false
 	}
-	size += windowOverhead
-	s.size, w.owner.size, w.size = s.size+size-w.size, w.owner.size+size-w.size, size
+	s.resizeWindowLocked(w, size+windowOverhead, keptRowBytes)
+	for other := range s.keepingWindows {
+		if s.size <= s.capacity {
+			break
+		}
+		other.set = other.set.withoutKeptRows()
+		s.resizeWindowLocked(other, other.set.computeSize()+windowOverhead, 0)
+	}
 	for s.size > s.capacity {
 		s.removeWindowLocked(s.selectVictimLocked())
 		s.metrics.evictions.Inc()
@@ -336,7 +365,7 @@ func (t *tenantWindows) getWeight() float64 { return cmp.Or(t.tenant.Limits.Weig
 // and the rollups come on top. In a store that is nearly full, a tenant over its share gets wider leaves before any is evicted.
 func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 	maxBytes := s.capacity / windowSizeDivisor / 4
-	if s.size < s.capacity/4*3 {
+	if s.size-s.keptRowBytes < s.capacity/4*3 {
 		return maxBytes
 	}
 	var totalWeight float64
@@ -348,7 +377,7 @@ func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 	var repeatedBytes, repeatedCount int64
 	for element := w.owner.byUse.Front(); element != nil; element = element.Next() {
 		if other := element.Value.(*window); other.isRepeated && time.Since(other.usedAt) < idleAge {
-			repeatedBytes, repeatedCount = repeatedBytes+other.size, repeatedCount+1
+			repeatedBytes, repeatedCount = repeatedBytes+other.size-other.keptRowBytes, repeatedCount+1
 		}
 	}
 	if share := int64(float64(s.capacity) * w.owner.getWeight() / max(totalWeight, w.owner.getWeight())); repeatedBytes > share {

@@ -40,8 +40,9 @@ type update struct {
 	bounds plan.TimeRange
 	// maxLeafBytes is the size that the leaves should stay below.
 	maxLeafBytes int64
-	// width, if not 0, is that of all new cells.
-	width int64
+	// width, if not 0, is that of all new cells, and keepsRows their plan.GridSpan.KeepsRows.
+	width     int64
+	keepsRows bool
 	// onFill is called once the update turns out to be more than a refresh.
 	onFill func()
 
@@ -112,11 +113,14 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	u.resolution.narrowLastSpan(set)
 
 	gaps := set.listGaps(u.bounds)
+	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
+		set.rowsPerSecond = estimateRowCount(files.Files, gaps[0]) / (float64(getDuration(gaps[0])) + 1) * float64(time.Second)
+	}
 	stepStart := findStepStart(files.Files, gaps, u.stepRowCount)
 	isComplete = stepStart == math.MinInt64
 	var gapGrid plan.Grid
 	for _, gap := range gaps {
-		divided := plan.Grid{{TimeRange: gap, Width: u.width}}
+		divided := plan.Grid{{TimeRange: gap, Width: u.width, KeepsRows: u.keepsRows}}
 		if u.width == 0 {
 			divided = u.resolution.divideGap(set, gap)
 		}
@@ -272,11 +276,14 @@ func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresu
 // mergeSlices merges the partial results of each slice that has taken enough.
 func (u *update) mergeSlices(ctx context.Context) error {
 	var due []*slice
-	for _, list := range [][]slice{u.set.leaves, u.set.rollups} {
-		for index := range list {
-			if list[index].needsMerge() {
-				due = append(due, &list[index])
-			}
+	for index := range u.set.leaves {
+		if leaf := &u.set.leaves[index]; leaf.needsMerge() && !u.set.keepsRows(leaf) {
+			due = append(due, leaf)
+		}
+	}
+	for index := range u.set.rollups {
+		if rollup := &u.set.rollups[index]; rollup.needsMerge() {
+			due = append(due, rollup)
 		}
 	}
 	if len(due) == 0 {

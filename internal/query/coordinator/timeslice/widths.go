@@ -68,7 +68,8 @@ type resolution struct {
 
 // chooseResolution takes the size of a leaf from set. Its leaves should fit in maxBytes.
 func chooseResolution(set *sliceSet, bounds, fileBounds plan.TimeRange, maxBytes int64) resolution {
-	leafBytes := max(sumSliceSizes(set.leaves)/int64(max(len(set.leaves), 1)), 1)
+	keptCount, keptBytes := set.measureKeptRows()
+	leafBytes := max((sumSliceSizes(set.leaves)-keptBytes)/int64(max(len(set.leaves)-keptCount, 1)), 1)
 	maxCount := int(max(min(maxBytes/leafBytes, max(targetLeafBytes/leafBytes, minLeafCount), maxLeafCount), 4))
 	occupied := fileBounds.Intersect(bounds)
 	if now := time.Now().UnixNano(); now > occupied.Min {
@@ -138,7 +139,7 @@ func (r resolution) widenCells(set *sliceSet) {
 	if len(set.leaves)-first <= 2*r.leafCount {
 		return
 	}
-	isNarrow := func(covered span) bool { return covered.Width != 0 && covered.Width < r.width }
+	isNarrow := func(covered span) bool { return covered.Width != 0 && covered.Width < r.width && !covered.KeepsRows }
 	if index := set.findSpan(boundary); index < len(set.spans) && isNarrow(set.spans[index]) {
 		set.splitSpan(boundary + 1)
 	}
@@ -160,15 +161,15 @@ func (r resolution) widenCells(set *sliceSet) {
 	}
 }
 
-// findCellToDivide returns the next wide cell that the start will cut, with the width for its parts.
-func (r resolution) findCellToDivide(set *sliceSet) (cell plan.GridSpan, exists bool) {
+// findCellToDivide returns the next wide cell that the start will cut, with the width for its parts. It ignores cells of up to maxIgnoredWidth.
+func (r resolution) findCellToDivide(set *sliceSet, maxIgnoredWidth int64) (cell plan.GridSpan, exists bool) {
 	for index := range set.leaves {
 		bounds := set.leaves[index].Bounds
 		covered := set.spans[set.findSpan(bounds.Min)]
 		if bounds.Min > addSaturating(r.bounds.Min, getLookahead(max(covered.Width, r.width))) {
 			break
 		}
-		if covered.Width > widths[0] && r.bounds.Min%covered.Width != 0 && bounds.Min <= addSaturating(r.bounds.Min, getLookahead(covered.Width)) {
+		if covered.Width > max(widths[0], maxIgnoredWidth) && r.bounds.Min%covered.Width != 0 && bounds.Min <= addSaturating(r.bounds.Min, getLookahead(covered.Width)) {
 			cell.TimeRange = covered.GetCell(bounds.Min)
 			cell.Width = min(r.getNarrowWidth(cell.TimeRange), widths[slices.Index(widths, covered.Width)-1])
 			return cell, true

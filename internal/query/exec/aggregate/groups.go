@@ -27,6 +27,8 @@ type GroupTable struct {
 	distinctSets []*StateTable
 	// tallies has an element for each accumulator.
 	tallies []numberTally
+	// inputFields is nil until a piece of KeptRows is merged.
+	inputFields []*plan.Expression
 }
 
 // NewGroupTable returns an empty table that charges r.
@@ -124,18 +126,20 @@ func (g *GroupTable) Encode(w *vector.Workspace) (partial queryresult.Partial) {
 	return g.appendTallies(w, partial)
 }
 
-// Merge adds a result of Encode. It may retain pieces of partial.
+// Merge adds a result of Encode, or of KeptRows.Encode. It may retain pieces of partial.
 func (g *GroupTable) Merge(w *vector.Workspace, partial queryresult.Partial) {
 	for _, piece := range partial {
 		in := codec.OpenPiece(w, piece)
-		number := in.ReadIndex(g.getTalliesNumber() + 1)
-		if number == g.getTalliesNumber() {
+		switch number := in.ReadIndex(getRowsNumber(g.plan) + 1); number {
+		case getRowsNumber(g.plan):
+			g.mergeKeptRows(w, in)
+		case g.getTalliesNumber():
 			g.mergeTallies(in)
-			continue
+		default:
+			table := g.GetTable(number)
+			in.Require(table != nil)
+			table.merge(w, in, piece)
 		}
-		table := g.GetTable(number)
-		in.Require(table != nil)
-		table.merge(w, in, piece)
 	}
 	for _, table := range g.ListTables() {
 		table.compactIfDue(w)

@@ -36,6 +36,17 @@ func newSectionWriter(temporary *vector.Arena, keys []*vector.Vector, groups []u
 
 // writeSection writes the groups at the ascending positions rows.
 func (s *sectionWriter) writeSection(out *codec.Encoder, rows []uint32) {
+	mark := out.Temporary.GetMark()
+	s.writeKeys(out, rows)
+	groups := vector.SelectCodes(s.Temporary, s.groups, rows)
+	for _, state := range s.accumulators {
+		state.encode(s.Encoder, groups)
+	}
+	s.Temporary.ReleaseTo(mark)
+}
+
+// writeKeys writes a section up to its states.
+func (s *sectionWriter) writeKeys(out *codec.Encoder, rows []uint32) {
 	s.Encoder = out
 	mark := s.Temporary.GetMark()
 	s.WriteCount(len(rows))
@@ -43,11 +54,6 @@ func (s *sectionWriter) writeSection(out *codec.Encoder, rows []uint32) {
 		s.writeKey(key, rows)
 		s.Temporary.ReleaseTo(mark)
 	}
-	groups := vector.SelectCodes(s.Temporary, s.groups, rows)
-	for _, state := range s.accumulators {
-		state.encode(s.Encoder, groups)
-	}
-	s.Temporary.ReleaseTo(mark)
 }
 
 // writeKey writes the entries, and then the codes unless row i has entry i.

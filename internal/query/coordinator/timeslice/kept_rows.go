@@ -1,0 +1,111 @@
+package timeslice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
+	"github.com/zorvane/zorvane/internal/query/plan"
+)
+
+// A start that is not aligned cuts a cell at each refresh, and the rows of that cell are spread over whole row groups. So the cells
+// just ahead of it keep their matching rows, which a refresh restricts and aggregates without a read (journal/time-slices.md).
+const (
+	// maxKeptDuration bounds the times that one division keeps. It exceeds a cell of 5 minutes.
+	maxKeptDuration = int64(6 * time.Minute)
+	// The next division starts when the kept rows last for fewer than keptMoveCount moves of the start, or for less than minKeptLead.
+	keptMoveCount, minKeptLead = 3, int64(30 * time.Second)
+	// minBytesPerRow is what a row of the table is assumed to take, unless the plan's rows have taken more. So the usual panels of a
+	// dashboard keep equal ranges, and share the scans for them.
+	minBytesPerRow = 12
+	// A division should keep 1/rowBudgetDivisor of the store's capacity, and a window that has twice as much loses its rows.
+	rowBudgetDivisor = 64
+)
+
+// keepsRows reports whether leaf, an element of s.leaves, is in a span that keeps rows.
+func (s *sliceSet) keepsRows(leaf *slice) bool { return s.spans[s.findSpan(leaf.Bounds.Min)].KeepsRows }
+
+// measureKeptRows returns the number and the size of the leaves that keep rows.
+func (s *sliceSet) measureKeptRows() (leafCount int, byteCount int64) {
+	for _, covered := range s.spans {
+		if covered.KeepsRows {
+			first, end := findOverlapping(s.leaves, covered.TimeRange)
+			leafCount, byteCount = leafCount+end-first, byteCount+sumSliceSizes(s.leaves[first:end])
+		}
+	}
+	return leafCount, byteCount
+}
+
+// restrictKeptRows removes the rows before start from the leaf that it cuts, if that keeps rows.
+func (s *sliceSet) restrictKeptRows(start int64) {
+	first, end := findOverlapping(s.leaves, plan.TimeRange{Min: start, Max: start})
+	if first == end || s.leaves[first].Bounds.Min == start || !s.keepsRows(&s.leaves[first]) {
+		return
+	}
+	leaf := &s.leaves[first]
+	first, end = findOverlapping(s.rollups, leaf.Bounds)
+	s.rollups = slices.Delete(s.rollups, first, end)
+	leaf.Bounds.Min, leaf.Partial = start, aggregate.RestrictRows(leaf.Partial, start)
+}
+
+// withoutKeptRows returns s, or a copy with gaps in place of the spans that keep rows.
+func (s *sliceSet) withoutKeptRows() *sliceSet {
+	result := s
+	for _, covered := range s.spans {
+		if covered.KeepsRows {
+			if result == s {
+				result = s.clone()
+			}
+			result.removeRange(covered.TimeRange)
+		}
+	}
+	return result
+}
+
+// getKeptDurationLocked returns how many nanoseconds of rows a division may keep for the window, or 0 if they would not last.
+// Kept rows use only the capacity that slices leave, and tenants share its last quarter equally.
+func (w *Window) getKeptDurationLocked(finished *update) int64 {
+	s, shared, set := w.store, w.window, finished.set
+	if set.alignment >= widths[0] || set.rowsPerSecond == 0 || finished.Plan.ListInputFields() == nil {
+		return 0
+	}
+	budget := s.capacity / rowBudgetDivisor
+	if limit := s.capacity / 4 * 3; s.size >= limit {
+		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(len(s.tenants)*shared.owner.byUse.Len()))
+	}
+	seconds := float64(budget) / max(shared.bytesPerRow, minBytesPerRow) / set.rowsPerSecond
+	duration := min(int64(min(seconds*float64(time.Second), float64(maxKeptDuration))), clipToPast(finished.bounds, time.Now())/3)
+	if duration < w.getKeptLead() {
+		return 0
+	}
+	return duration
+}
+
+func (w *Window) getKeptLead() int64 {
+	return max(keptMoveCount*min(w.startMove, maxKeptDuration), minKeptLead)
+}
+
+// findRowsToKeep returns the cells, of up to duration in all, that follow the kept rows, unless those extend lead beyond start.
+// REQUIRES: s covers the times from start to start + lead + duration.
+func (s *sliceSet) findRowsToKeep(start, lead, duration int64) (cells plan.GridSpan, exists bool) {
+	cells.Min, cells.Width, cells.KeepsRows = start, widths[0], true
+	for index := s.findSpan(start); index < len(s.spans) && s.spans[index].KeepsRows; index++ {
+		cells.Min = s.spans[index].Max + 1
+	}
+	if cells.Min-start >= lead {
+		return cells, false
+	}
+	end := cells.Min + duration
+	cells.Max = s.spans[s.findSpan(end)].GetCell(end).Min - 1
+	return cells, cells.Max >= cells.Min
+}
+
+// noteKeptRowsLocked records what the rows of a division have cost, for the length of the next.
+func (w *window) noteKeptRowsLocked(divided *sliceSet) {
+	var duration float64
+	for _, covered := range divided.spans {
+		duration += float64(getDuration(covered.TimeRange)) + 1
+	}
+	_, byteCount := divided.measureKeptRows()
+	w.bytesPerRow = float64(byteCount) / max(divided.rowsPerSecond*duration/float64(time.Second), 1)
+}

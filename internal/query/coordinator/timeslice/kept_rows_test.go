@@ -1,0 +1,72 @@
+package timeslice_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
+)
+
+func TestUnalignedRefreshScansOnlyNewRows(t *testing.T) {
+	for _, window := range []time.Duration{15 * time.Minute, 7 * 24 * time.Hour} {
+		runWithTable(t, 1, defaultConfig, func(x *testTable) {
+			x.commitEvents(100, 0, window)
+			x.commitEvents(3000, window-15*time.Minute, window+time.Minute)
+			x.delayListings()
+			layout := panel{window: window, bucket: 1}
+			for step := range 60 {
+				responses := x.checkDashboard(newDashboardRequests(layout, panelStatements[:6]))
+				for index, response := range responses {
+					if step >= 2 {
+						require.LessOrEqual(x.t, int(response.Stats.Scan.RowsScanned), 2*8, "step %d of %s over %v", step, panelStatements[index], window)
+					}
+				}
+				time.Sleep(10*time.Second + time.Duration(x.random.IntN(1e8)))
+				x.commitEvents(5, time.Second, 9*time.Second)
+				x.commitEvents(3, window-2*time.Minute, window)
+			}
+		})
+	}
+}
+
+// The events are dense at the start, which moves in both directions, so nearly every query restricts kept rows.
+func TestKeptRowsEqualUncachedAnswersWhileTheTableChanges(t *testing.T) {
+	runSeeds(t, func(c *tableChanges) {
+		layout := panel{window: pick(c.testTable, 5*time.Minute, time.Hour, 6*time.Hour), bucket: 1, rangeStyle: c.random.IntN(3), isOpen: c.random.IntN(2) == 0}
+		c.commitEvents(1000, max(layout.window-10*time.Minute, 0), layout.window+time.Minute)
+		statements := []string{pick(c.testTable, panelStatements[:6]...), pick(c.testTable, panelStatements[10:]...), panelStatements[len(panelStatements)-1]}
+		for range 50 {
+			c.commitRandomEvents()
+			c.commitEvents(1+c.random.IntN(10), layout.window-2*time.Minute, layout.window)
+			if c.random.IntN(3) == 0 {
+				c.applyRandomChange()
+			}
+			for _, layout.sql = range statements {
+				c.checkQuery(layout.newRequest(pick(c.testTable, 0, 0, 0, 0, 3*time.Second, 15*time.Second)))
+			}
+			time.Sleep(pick[time.Duration](c.testTable, 0, 1, 10, 10, 10)*time.Second + time.Duration(c.random.IntN(1e9)))
+		}
+	})
+}
+
+func TestKeptRowsThatExceedTheirBudgetLeaveTheSlices(t *testing.T) {
+	timeslice.SetFirstStepRowCount(t, 1<<20)
+	config := defaultConfig
+	config.CacheBytes = 4 << 20
+	runWithTable(t, 1, config, func(x *testTable) {
+		x.commitEvents(10_000, 50*time.Minute, 61*time.Minute)
+		x.commitHistory(45*time.Minute, 5, 100)
+		const sql = "SELECT max(message || service), sum(sequence), sum(user), count(duration) FROM logs"
+		x.fillWindow(newRequest(sql, time.Hour))
+		var readlessCount int
+		for range 30 {
+			time.Sleep(10*time.Second + time.Millisecond)
+			stats := x.checkQuery(newRequest(sql, time.Hour)).Stats
+			require.LessOrEqual(x.t, stats.FilesScanned, int64(1))
+			readlessCount += 1 - int(stats.FilesScanned)
+		}
+		require.Greater(x.t, readlessCount, 20, "later divisions keep shorter ranges")
+	})
+}
