@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -30,6 +28,8 @@ const (
 
 // tenantStates holds the state of the tenants that this node has coordinated recently.
 type tenantStates struct {
+	fills fillQueue
+
 	mutex     sync.Mutex // guards the fields below and each state's lastUsed
 	states    map[tenant.Ref]*tenantState
 	lastSweep time.Time
@@ -50,7 +50,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 		if t.states == nil {
 			t.states = map[tenant.Ref]*tenantState{}
 		}
-		state = &tenantState{fillScans: semaphore.NewWeighted(maxFillScans)}
+		state = &tenantState{}
 		t.states[owner] = state
 	}
 	state.lastUsed = now
@@ -59,10 +59,10 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 
 // tenantState enforces one tenant's limits on concurrency and read bytes.
 type tenantState struct {
-	lastUsed  time.Time
-	loads     workerLoads
-	gatherer  scanGatherer
-	fillScans *semaphore.Weighted
+	lastUsed time.Time
+	loads    workerLoads
+	gatherer scanGatherer
+	fills    fillAccount
 	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
 	querySlots, tailSlots querySlots
 

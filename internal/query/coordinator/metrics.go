@@ -13,6 +13,7 @@ type metrics struct {
 	queries, restarts                     *prometheus.CounterVec
 	duration                              prometheus.Histogram
 	movedTasks, mergeTasks, memoryRetries prometheus.Counter
+	waitingFills                          prometheus.Gauge
 	sharedScans, sharedScanMembers        prometheus.Counter
 }
 
@@ -40,6 +41,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		sharedScanMembers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_shared_scan_members_total", Help: "Queries in those scans.",
+		}),
+		waitingFills: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "zorvane_query_waiting_fills", Help: "Steps of the first loads of dashboards, and of other fills of slices, that wait for a slot.",
 		}),
 		restarts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file, a shortage of memory or an update of their slices, by error code.",

@@ -90,7 +90,7 @@ func (t *tableScans) startBatchLocked(key batchKey, batch *scanBatch) {
 	}
 	go func() {
 		tuning.GrowStack()
-		scanBatchedJobs(batch.jobs, key.isRefresh)
+		scanBatchedJobs(batch.jobs)
 	}()
 }
 
@@ -109,15 +109,16 @@ func (c *gatherClient) announceJobs(count int) {
 	c.update(func() { c.table.preparingCount, c.unfinishedCount = c.table.preparingCount+count-1, count })
 }
 
-// submitJob adds job to the batch of key, unless it has no files.
-func (c *gatherClient) submitJob(key batchKey, job *sharedJob, isFirstStep bool) {
+// submitJob adds job to a batch, unless it has no files.
+func (c *gatherClient) submitJob(job *sharedJob) {
+	key := batchKey{epoch: job.Epoch, isRefresh: job.IsRefresh, noReadCache: job.request.NoReadCache}
 	c.update(func() {
-		if c.table.preparingCount--; len(job.files) == 0 {
+		if c.table.preparingCount--; len(job.Files) == 0 {
 			close(job.done)
 			return
 		}
 		if c.table.batches[key] == nil {
-			c.table.batches[key] = c.newBatchLocked(key, isFirstStep)
+			c.table.batches[key] = c.newBatchLocked(key, job.IsFirstStep)
 		}
 		c.table.batches[key].jobs = append(c.table.batches[key].jobs, job)
 	})

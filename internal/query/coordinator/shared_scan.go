@@ -22,12 +22,12 @@ const maxConcurrentPasses = 8
 
 // sharedJob is a job of an update, which may share the reads of its files with other jobs.
 type sharedJob struct {
+	timeslice.Job
 	ctx      context.Context
 	client   *gatherClient
 	request  *queryclient.Request
 	plan     *plan.Plan
 	template *execution
-	files    []catalogclient.File
 	// isFinished is guarded by the mutex of the gatherer.
 	isFinished bool
 	// result is valid once done is closed. If it is nil, the job must scan its files by itself.
@@ -51,10 +51,10 @@ type scanPass struct {
 // planPasses groups the files of jobs by the jobs that have them. It returns one list of passes for each set of jobs that files connect.
 func planPasses(jobs []*sharedJob) (connected [][]*scanPass) {
 	// A key holds the indexes of jobs, in four bytes each.
-	keys := make(map[catalogclient.FileID][]byte, len(jobs[0].files))
+	keys := make(map[catalogclient.FileID][]byte, len(jobs[0].Files))
 	for index, job := range jobs {
-		for position := range job.files {
-			id := job.files[position].ID()
+		for position := range job.Files {
+			id := job.Files[position].ID()
 			keys[id] = binary.BigEndian.AppendUint32(keys[id], uint32(index))
 		}
 	}
@@ -62,8 +62,8 @@ func planPasses(jobs []*sharedJob) (connected [][]*scanPass) {
 	passesByKey, labels := map[string]*scanPass{}, make([]int, len(jobs))
 	for index, job := range jobs {
 		labels[index] = index
-		for position := range job.files {
-			key := keys[job.files[position].ID()]
+		for position := range job.Files {
+			key := keys[job.Files[position].ID()]
 			if int(binary.BigEndian.Uint32(key)) != index {
 				continue
 			}
@@ -75,7 +75,7 @@ func planPasses(jobs []*sharedJob) (connected [][]*scanPass) {
 				}
 				passesByKey[string(key)], passes = pass, append(passes, pass)
 			}
-			pass.files = append(pass.files, job.files[position])
+			pass.files = append(pass.files, job.Files[position])
 		}
 	}
 	findLabel := func(index int) int {
@@ -111,20 +111,20 @@ func (p *scanPass) divideMembers(jobs []*sharedJob) (parts []*scanPass) {
 }
 
 // scanBatchedJobs closes the done channel of each of jobs in time.
-func scanBatchedJobs(jobs []*sharedJob, isRefresh bool) {
+func scanBatchedJobs(jobs []*sharedJob) {
 	connected := planPasses(jobs)
 	for _, passes := range connected[1:] {
 		go func() {
 			tuning.GrowStack()
-			scanConnectedJobs(jobs, passes, isRefresh)
+			scanConnectedJobs(jobs, passes)
 		}()
 	}
-	scanConnectedJobs(jobs, connected[0], isRefresh)
+	scanConnectedJobs(jobs, connected[0])
 }
 
 // scanConnectedJobs runs passes until they end or all their jobs are cancelled. The jobs end together and report one duration, so
 // the fills of a dashboard choose equal steps. After a failure each scans by itself, since the cause may be one of the plans.
-func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass, isRefresh bool) {
+func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass) {
 	var members []*sharedJob
 	for index, job := range jobs {
 		if slices.ContainsFunc(passes, func(pass *scanPass) bool { return slices.Contains(pass.jobIndexes, index) }) {
@@ -149,13 +149,18 @@ func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass, isRefresh bool) {
 			}
 		})()
 	}
+	release, err := admitJobs(ctx, members)
+	if err != nil {
+		return
+	}
+	defer release()
 	start := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPasses)
 	for _, pass := range passes {
 		group.Go(func() error {
 			tuning.GrowStack()
-			return pass.run(ctx, jobs, isRefresh)
+			return pass.run(ctx, jobs)
 		})
 	}
 	if group.Wait() != nil {
@@ -176,7 +181,7 @@ func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass, isRefresh bool) {
 	members[0].client.gatherer.finishJobs(members...)
 }
 
-func (p *scanPass) run(ctx context.Context, jobs []*sharedJob, isRefresh bool) (err error) {
+func (p *scanPass) run(ctx context.Context, jobs []*sharedJob) (err error) {
 	first := jobs[p.jobIndexes[0]]
 	e, members := *first.template, []*plan.Plan(nil)
 	e.request, e.progress = new(*first.request), newQueryProgress(false)
@@ -191,7 +196,7 @@ func (p *scanPass) run(ctx context.Context, jobs []*sharedJob, isRefresh bool) (
 	defer e.progress.divideTimes(e.memberProgress)
 	defer e.openQuery()()
 	defer e.query.RecoverPanic(&err)
-	p.scanned, err = e.scanSlices(ctx, slices.Clone(p.files), isRefresh)
+	p.scanned, err = e.scanSlices(ctx, slices.Clone(p.files), first.IsRefresh)
 	p.stats, p.combined = e.stats, e.plan
 	return err
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,8 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// fillRetryDelay follows a refusal of the scan queue. A fill waits where a client's scan would get 429.
-	fillRetryDelay = time.Second
-	// maxFillScans bounds the scans of one tenant's fills that run at once.
-	maxFillScans = 8
 	// refreshLead puts a refresh that is too long to be interactive before all fills and scans of its tenant.
 	refreshLead = 24 * time.Hour
 	// refreshShardFactor gives a refresh, for which a client waits every time, more workers than a scan of as many bytes.
@@ -80,16 +75,15 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 	defer e.openQuery()()
 	defer e.query.RecoverPanic(&err)
 	e.query.SetPriority(worker.ComputeDueTime(0), job.IsRefresh)
-	files := job.Files
 	if !e.defersIndexes() {
-		if files, err = e.excludeFiles(ctx, files); err != nil {
-			files = nil
+		if job.Files, err = e.excludeFiles(ctx, job.Files); err != nil {
+			job.Files = nil
 		}
 	}
-	shared := &sharedJob{ctx: ctx, client: s.client, request: e.request, plan: e.plan, template: s.template, files: files, done: make(chan struct{})}
+	shared := &sharedJob{Job: job, ctx: ctx, client: s.client, request: e.request, plan: e.plan, template: s.template, done: make(chan struct{})}
 	if s.client != nil {
 		defer e.tenant.gatherer.finishJobs(shared)
-		s.client.submitJob(batchKey{epoch: job.Epoch, isRefresh: job.IsRefresh, noReadCache: e.request.NoReadCache}, shared, job.IsFirstStep)
+		s.client.submitJob(shared)
 		select {
 		case <-shared.done:
 		case <-ctx.Done():
@@ -103,8 +97,13 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 		*result, e.executor = *shared.result, e.thread.NewExecutor(e.plan)
 		e.stats.Add(result.Stats)
 	} else {
+		release, err := admitJobs(ctx, []*sharedJob{shared})
+		if err != nil {
+			return err
+		}
+		defer release()
 		start := time.Now()
-		scanned, err := e.scanSlices(ctx, slices.Clone(files), job.IsRefresh)
+		scanned, err := e.scanSlices(ctx, slices.Clone(job.Files), job.IsRefresh)
 		if err != nil {
 			return err
 		}
@@ -117,18 +116,11 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 
 // scanSlices scans files, of which it takes ownership, and returns the result of exec.Executor.EncodeSlices.
 func (e *execution) scanSlices(ctx context.Context, files []catalogclient.File, isRefresh bool) (scanned [][]queryresult.Slice, err error) {
-	rowCount := e.estimateRowCount(files)
-	if e.dueTime = worker.ComputeDueTime(rowCount); isRefresh {
+	if e.dueTime = worker.ComputeDueTime(e.estimateRowCount(files)); isRefresh {
 		e.dueTime -= int64(refreshLead)
 		e.tenant.updateShardSize(refreshShardFactor * sumSizes(files))
 	}
-	if e.query.SetPriority(e.dueTime, isRefresh); !isRefresh {
-		release, err := e.admitFill(ctx, rowCount)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-	}
+	e.query.SetPriority(e.dueTime, isRefresh)
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
 	e.trackFiles(files)
@@ -143,24 +135,25 @@ func (e *execution) scanSlices(ctx context.Context, files []catalogclient.File, 
 	return scanned, err
 }
 
-// admitFill waits until a step of a fill over about rowCount rows may start.
-func (e *execution) admitFill(ctx context.Context, rowCount int64) (release func(), err error) {
-	if err := e.tenant.fillScans.Acquire(ctx, 1); err != nil {
-		return nil, err
+// admitJobs waits until jobs, which run as one scan, may start. Only the steps of a fill wait.
+func admitJobs(ctx context.Context, jobs []*sharedJob) (release func(), err error) {
+	if jobs[0].IsRefresh {
+		return func() {}, nil
 	}
-	endScan := func() {}
-	if rowCount >= minScanRows || rowCount == 0 {
-		endScan, err = e.query.AdmitScan(ctx)
-		for apierror.HasCode(err, worker.CodeScanQueueFull) && retry.Sleep(ctx, fillRetryDelay) {
-			endScan, err = e.query.AdmitScan(ctx)
-		}
+	e, rowCount := jobs[0].template, int64(0)
+	c := e.coordinator
+	wait := func() (err error) {
+		cost := float64(rowCount) / cmp.Or(e.request.Tenant.Limits.Weight, 1)
+		release, err = c.tenants.fills.admit(ctx, c.dependencies.Worker.GetCPUSlotCount(), &e.tenant.fills, cost)
+		return err
 	}
-	if err != nil {
-		e.tenant.fillScans.Release(1)
-		return nil, err
+	for _, job := range jobs {
+		inner := wait
+		wait = func() error { return job.template.progress.measureWait(queued, inner) }
+		rowCount = max(rowCount, job.RowCount)
 	}
-	return func() {
-		endScan()
-		e.tenant.fillScans.Release(1)
-	}, nil
+	c.metrics.waitingFills.Inc()
+	defer c.metrics.waitingFills.Dec()
+	err = wait()
+	return release, err
 }

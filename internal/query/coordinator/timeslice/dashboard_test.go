@@ -2,6 +2,7 @@ package timeslice_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -163,5 +164,43 @@ func TestFirstLoadEndsWhenItsOnlyClientsLeave(t *testing.T) {
 		finishedCount := readCount.Load()
 		time.Sleep(time.Minute)
 		require.Equal(x.t, finishedCount, readCount.Load())
+	})
+}
+
+// The rows of one refresh of the largest tenants exceed the first step of a fill.
+func TestRefreshWithManyNewRowsDoesNotWaitForFills(t *testing.T) {
+	timeslice.SetFirstStepRowCount(t, 10)
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(10*time.Hour, 20, 100)
+		layout := panel{sql: panelStatements[0], window: 30 * time.Minute, bucket: time.Hour}
+		x.fillWindow(layout.newRequest(0))
+		time.Sleep(10 * time.Second)
+		newObjects := map[string]bool{}
+		for age := time.Second; age < 9*time.Second; age += time.Second {
+			newObjects[x.commitEvents(20, age, age+time.Second).Object] = true
+		}
+		x.storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if newObjects[name] {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		x.delayListings()
+		ctx, cancel := context.WithCancel(x.t.Context())
+		defer cancel()
+		for index := range 20 {
+			for _, request := range newDashboardRequests(panel{window: time.Duration(20+index) * time.Hour, bucket: 1}, []string{
+				fmt.Sprint("SELECT count(*) FROM logs WHERE RANGE AND user != ", index), fmt.Sprint("SELECT sum(user) FROM logs WHERE RANGE AND user != ", index),
+			}) {
+				request.NoReadCache = true
+				go func() { _, _ = x.cluster.Query(ctx, request) }()
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		start := time.Now()
+		response, err := x.cluster.Query(x.t.Context(), layout.newRequest(0))
+		require.NoError(x.t, err)
+		require.EqualValues(x.t, 160, response.Stats.Scan.RowsScanned)
+		require.Less(x.t, time.Since(start), 10*time.Millisecond, "simulated time")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -118,6 +119,16 @@ func getFileBounds(files []catalogclient.File) plan.TimeRange {
 		bounds = bounds.Extend(worker.GetTimeRange(&files[index]))
 	}
 	return bounds
+}
+
+// getGridBounds returns the times from the first to the last span of grid, which is not empty.
+func getGridBounds(grid plan.Grid) plan.TimeRange { return grid[0].Extend(grid[len(grid)-1].TimeRange) }
+
+func sumPastDurations(ranges []plan.TimeRange) (duration int64) {
+	for _, bounds := range ranges {
+		duration = addSaturating(duration, clipToPast(bounds, time.Now()))
+	}
+	return duration
 }
 
 func sumRowCounts(files []catalogclient.File) (rowCount int64) {

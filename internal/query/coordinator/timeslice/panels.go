@@ -18,17 +18,14 @@ func isLikelyToSlide(bounds plan.TimeRange, now time.Time) bool {
 	return addSaturating(bounds.Max, clipToPast(bounds, now)/8) >= now.UnixNano()
 }
 
-// findPanelsLocked marks added, a new window, and the windows of the same range whose first queries have just started, as panels.
+// findPanelsLocked marks added, a new window, and the windows of the same range whose first queries have just started or are panels, as panels.
 // A dashboard will be refreshed, so its first queries fill their slices in place of a scan that a fill would repeat.
 func (t *tenantWindows) findPanelsLocked(added *window) {
 	// maxSearchCount bounds the time under the mutex.
 	const maxSearchCount = 64
 	for element, count := added.element.Prev(), 0; element != nil && count < maxSearchCount; element, count = element.Prev(), count+1 {
 		other := element.Value.(*window)
-		if added.usedAt.Sub(other.usedAt) > maxPanelDelay {
-			return
-		}
-		if !other.mayBePanel || !other.isFirstQueryRunning() || !isSameRange(other.bounds, added.bounds) {
+		if !other.isPanel && added.usedAt.Sub(other.usedAt) > maxPanelDelay || !other.mayBePanel || !other.isFirstQueryRunning() || !isSameRange(other.bounds, added.bounds) {
 			continue
 		}
 		for _, w := range []*window{other, added} {

@@ -14,7 +14,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
-	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -294,7 +293,7 @@ func (w *Window) classifyError(ctx context.Context, err error) error {
 		return err
 	case errors.Is(err, codec.ErrMalformedPartial):
 		w.Discard()
-	case failure.Class == apierror.Invalid, failure.Code == worker.CodeMemoryExhausted:
+	case failure.Class == apierror.Invalid:
 		// The cells together need more memory than one table.
 		w.store.bypass(w.window)
 	case failure.Class == apierror.Unavailable, failure.Class == apierror.Throttled:

@@ -13,6 +13,8 @@ import (
 type Job struct {
 	Grid  plan.Grid
 	Files []catalogclient.File
+	// RowCount estimates the cost of the scan, in rows.
+	RowCount int64
 	// Epoch is that of the listing of Files.
 	Epoch int64
 	// IsRefresh is false for a step of a fill.

@@ -24,6 +24,11 @@ const (
 	// maxStepDuration halves the next, since the loss of the worker loses the running step.
 	minStepDuration, maxStepDuration = time.Second, 5 * time.Second
 	stepGrowth                       = 4
+	// Gaps of up to maxRefreshGap in all are a refresh, however many rows they have: the new events since a checkpoint, and the
+	// cell that the start cuts.
+	maxRefreshGap = int64(90 * time.Second)
+	// fileCostRowCount is the number of rows whose scan costs as much as a read.
+	fileCostRowCount = 10_000
 )
 
 // errForeignSnapshot reports a set from a snapshot that the cluster has not reached, as from a copy of it that shares the bucket.
@@ -116,7 +121,10 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
 		set.rowsPerSecond = estimateRowCount(files.Files, gaps[0]) / (float64(getDuration(gaps[0])) + 1) * float64(time.Second)
 	}
-	stepStart := findStepStart(files.Files, gaps, u.stepRowCount)
+	stepStart := int64(math.MinInt64)
+	if len(set.spans) == 0 || sumPastDurations(gaps) > maxRefreshGap {
+		stepStart = findStepStart(files.Files, gaps, u.stepRowCount)
+	}
 	isComplete = stepStart == math.MinInt64
 	var gapGrid plan.Grid
 	for _, gap := range gaps {
@@ -252,6 +260,7 @@ func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresu
 	var scanned []Job
 	for _, job := range jobs {
 		if job.Epoch, job.IsRefresh = u.listing.History.Epoch, !u.isFill; len(job.Files) > 0 {
+			job.RowCount = int64(estimateRowCount(job.Files, getGridBounds(job.Grid))) + fileCostRowCount*int64(len(job.Files))
 			scanned = append(scanned, job)
 		}
 	}
@@ -267,7 +276,7 @@ func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresu
 			outcome := outcomes[0]
 			results[index], u.scanDuration, outcomes = outcome.Slices, max(u.scanDuration, outcome.Duration), outcomes[1:]
 			u.stats.Add(outcome.Stats)
-			u.set.recordFields(outcome.Stats.PresentFields, getFileBounds(job.Files).Intersect(job.Grid[0].Extend(job.Grid[len(job.Grid)-1].TimeRange)))
+			u.set.recordFields(outcome.Stats.PresentFields, getFileBounds(job.Files).Intersect(getGridBounds(job.Grid)))
 		}
 	}
 	return results, nil

@@ -1,0 +1,4 @@
+package worker
+
+// GetCPUSlotCount returns Config.CPUSlots.
+func (w *Worker) GetCPUSlotCount() int { return w.config.CPUSlots }
