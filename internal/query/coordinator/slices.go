@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
@@ -10,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
@@ -99,6 +101,7 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 	request := timeslice.Request{
 		Tenant: e.request.Tenant, Plan: e.plan, AllowStale: e.request.AllowStale, MinSnapshot: e.request.MinSnapshot, Snapshot: snapshot,
 		OpenScanner: template.openScanner, ExpectFiles: e.progress.expectFiles,
+		IsFirstChoice: template.isFirstChoice,
 		// All queries that fit in the slots and their queue may wait for one update.
 		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: limits.QueryConcurrency + waitingPerSlot*(limits.QueryConcurrency+1),
 	}
@@ -106,6 +109,14 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 		request.Preview = func(covered plan.TimeRange, partials []queryresult.Partial) { e.previewSlices(ctx, covered, partials) }
 	}
 	return request
+}
+
+// isFirstChoice reports whether this node is the first available one of the tenant's shard.
+func (e *execution) isFirstChoice() bool {
+	dependencies := &e.coordinator.dependencies
+	shard := dependencies.Router.SelectShard(e.request.Tenant.Ref(), routing.MinShardSize)
+	index := slices.IndexFunc(shard, routing.Node.IsAvailable)
+	return index < 0 || shard[index].Name == dependencies.Name
 }
 
 // previewSlices publishes the answer over covered. An expression may fail over some of the rows only, so it ignores errors.

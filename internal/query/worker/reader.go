@@ -44,6 +44,8 @@ type fileReader struct {
 
 func (r *fileReader) isSmall() bool { return r.file.Size <= maxSmallFileBytes }
 
+func (r *fileReader) isFill() bool { return r.isSliced && !r.query.isRefresh.Load() }
+
 // activeReads holds one tenant's reads in progress. The panels of a dashboard start together and need
 // the same new files, so they share one read of each.
 type activeReads struct {

@@ -237,9 +237,22 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 		query.parallelScans.Release(memoryBytes)
 		return nil, err
 	}
-	return func() {
+	release = func() {
 		slot.Release()
 		query.parallelScans.Release(memoryBytes)
+	}
+	if !s.reader.isFill() {
+		return release, nil
+	}
+	fillSlot, err := query.worker.fillScans.NewRankedJob(query.tenant.ID, query.tenant.Limits.Weight, &query.rank.value).Acquire(ctx)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	releaseOthers := release
+	return func() {
+		fillSlot.Release()
+		releaseOthers()
 	}, nil
 }
 

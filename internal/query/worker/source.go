@@ -211,7 +211,7 @@ func (s *source) getCachedRange(location segment.Range) ([]byte, bool) {
 // A fill adds nothing, since its slices replace the file.
 func (s *source) cacheRange(location segment.Range, data []byte, isPartOfBuffer bool) {
 	query, ranges := s.query, s.query.worker.ranges
-	if isFill := s.isSliced && !query.isRefresh.Load(); isFill || !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
+	if s.isFill() || !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
 		return
 	}
 	if isPartOfBuffer {

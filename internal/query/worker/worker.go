@@ -46,6 +46,8 @@ const (
 	// two columns, a row group spends about 25 times as long waiting for the object store as computing.
 	scansPerCPUSlot = 32
 	maxTenantScans  = maxTenantReads
+	// fillScansPerCPUSlot bounds the row groups that the fills of all tenants have in progress. More would only hold buffers.
+	fillScansPerCPUSlot = 2 * scansPerCPUSlot
 	// scanMemoryBytes is the memory assumed for the largest file that is read whole, and waitingScanBytes for a row group, most of which wait for reads.
 	// They keep the parallelism of a query from using up its memory limit.
 	scanMemoryBytes, waitingScanBytes = 32 << 20, vector.MaxWorkspaceSize
@@ -62,7 +64,7 @@ type Worker struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	cpu, reads               *fairqueue.Scheduler
+	cpu, reads, fillScans    *fairqueue.Scheduler
 	scanLimiter, readLimiter *overload.Limiter
 	memory                   *memoryPool
 	footers                  *cache.Cache[catalogclient.FileID, *segment.Footer]
@@ -111,6 +113,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		logger:      logger,
 		cpu:         fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit),
 		reads:       fairqueue.NewScheduler(readSlots),
+		fillScans:   fairqueue.NewScheduler(fillScansPerCPUSlot * config.CPUSlots),
 		readLimiter: newReadLimiter(config.CPUSlots),
 		scanLimiter: newScanLimiter(),
 		memory:      &memoryPool{capacity: config.MemoryBytes},
@@ -129,6 +132,9 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 
 // GetSliceCapacity returns the part of Config.CacheBytes that is left for the slices of the worker's coordinator.
 func (w *Worker) GetSliceCapacity() int64 { return w.config.CacheBytes / 4 }
+
+// GetCPUSlotCount returns Config.CPUSlots.
+func (w *Worker) GetCPUSlotCount() int { return w.config.CPUSlots }
 
 // GetLogger returns the worker's logger.
 func (w *Worker) GetLogger() *slog.Logger { return w.logger }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/checkpoint"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -39,8 +40,8 @@ type checkpointState struct {
 	knownNames []string
 	// loaded is not nil while a checkpoint is being read, and is then closed.
 	loaded chan struct{}
-	// replacedNames are deleted after the next write.
-	replacedNames       []string
+	// replaced are deleted after the next write.
+	replaced            []objstore.Object
 	writtenAt           time.Time
 	hasChanged, hasFill bool
 }
@@ -65,7 +66,7 @@ func (s *Store) Run(ctx context.Context) {
 	group.Go(func() {
 		for delay := time.Duration(0); retry.Sleep(ctx, delay); markListed() {
 			if delay = directoryInterval; !s.listDirectory(ctx) {
-				delay = sweepInterval
+				delay = 2 * sweepInterval
 			}
 		}
 	})
@@ -84,13 +85,9 @@ func (s *Store) listDirectory(ctx context.Context) (isListed bool) {
 	if err != nil {
 		return false
 	}
-	directory := make(map[tenant.Ref]string, len(groups))
-	for owner, objects := range groups {
-		directory[owner] = objects[0].Name
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.directory = directory
+	s.directory = groups
 	return true
 }
 
@@ -105,10 +102,10 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 	s.mutex.Lock()
 	t := s.getTenantLocked(owner)
-	if name, exists := s.directory[owner.Ref()]; exists && t.loaded == nil && !slices.Contains(t.knownNames, name) {
-		t.addKnownNames(name)
+	if listed := s.directory[owner.Ref()]; len(listed) > 0 && t.loaded == nil && !slices.Contains(t.knownNames, listed[0].Name) {
+		t.addKnownNames(listed[0].Name)
 		t.loaded = make(chan struct{})
-		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner)
+		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner, listed)
 	}
 	loaded := t.loaded
 	s.mutex.Unlock()
@@ -120,8 +117,8 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 }
 
-func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant) {
-	windows, names, err := s.readNewestCheckpoint(ctx, owner)
+func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant, listed []checkpoint.Object) {
+	windows, listed, err := s.readNewestCheckpoint(ctx, owner, listed)
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
@@ -142,26 +139,30 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 		w.isRepeated, added = true, append(added, w)
 		s.publishLocked(w, saved.set)
 	}
-	t.addKnownNames(names...)
-	t.replacedNames = names
+	t.replaced = nil
+	for _, object := range listed {
+		t.addKnownNames(object.Name)
+		t.replaced = append(t.replaced, object.Object)
+	}
 	close(t.loaded)
 	t.loaded = nil
 }
 
-// readNewestCheckpoint returns the windows of the newest intact copy, and the names of all of owner's checkpoints.
-func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant) (windows []savedWindow, names []string, err error) {
+// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. It lists those only if the
+// first of listed, which is from the directory, cannot be read: a listing asks every endpoint.
+func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object) (windows []savedWindow, _ []checkpoint.Object, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
-	for _, object := range groups[owner.Ref()] {
-		names = append(names, object.Name)
+	if windows, err = s.readCheckpoint(ctx, owner, listed[0]); err == nil {
+		return windows, listed, nil
 	}
+	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
 	for _, object := range groups[owner.Ref()] {
 		if windows, err = s.readCheckpoint(ctx, owner, object); err == nil {
 			break
 		}
 	}
-	return windows, names, err
+	return windows, groups[owner.Ref()], err
 }
 
 // readCheckpoint reads the fastest copy and, if that is corrupt, each in turn.
@@ -218,7 +219,7 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err error) {
 	s.mutex.Lock()
 	owner, windows := t.tenant, t.listSavedWindows()
-	name, replacedNames := checkpoint.NewName(&owner, time.Now()), t.replacedNames
+	name, replaced := checkpoint.NewName(&owner, time.Now()), t.replaced
 	if t.hasChanged, t.hasFill = false, false; len(windows) == 0 {
 		s.mutex.Unlock()
 		return nil
@@ -230,13 +231,14 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	data, err := encodeCheckpoint(formatIdentity(s.EngineVersion, owner), windows)
+	var locations []string
 	if err == nil {
-		_, err = s.Objects.Put(ctx, name, data)
+		locations, err = s.Objects.Put(ctx, name, data)
 	}
 	s.metrics.checkpoints.WithLabelValues("write", getResultLabel(err)).Inc()
 	s.mutex.Lock()
 	if t.hasChanged = t.hasChanged || err != nil; err == nil {
-		t.replacedNames = []string{name}
+		t.replaced = []objstore.Object{{Name: name, Locations: locations}}
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -245,8 +247,8 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	// An endpoint that is down must not delay the next write. The controller deletes what remains.
 	ctx, cancelDeletion := context.WithTimeout(ctx, time.Second)
 	defer cancelDeletion()
-	for _, replaced := range replacedNames {
-		_ = s.Objects.Delete(ctx, replaced)
+	for _, object := range replaced {
+		_ = s.Objects.Delete(ctx, object.Name, object.Locations...)
 	}
 	return nil
 }
@@ -259,8 +261,8 @@ func (t *tenantWindows) listSavedWindows() (windows []savedWindow) {
 		if oldestSnapshot, _ := w.set.getSnapshots(); oldestSnapshot < t.tenant.DeletionSnapshot {
 			continue
 		}
-		if w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
-			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size
+		if w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size-w.keptRowBytes <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
+			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size-w.keptRowBytes
 		}
 	}
 	return windows

@@ -38,6 +38,8 @@ type Request struct {
 
 	// ReleaseSlot lets another query of the tenant run while this one waits for a fill or for another's update.
 	ReleaseSlot func() (reacquire func())
+	// IsFirstChoice reports whether the tenant's next refresh will come to this coordinator, unless that fails.
+	IsFirstChoice func() bool
 	// MaxWaiterCount bounds the tenant's queries that have done so.
 	MaxWaiterCount int
 	// Preview, unless nil, is called after steps of a fill with the newest times that are covered, and their partial results.
@@ -94,7 +96,7 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	s, lock := w.store, w.window.lock
 	var waiting *waiter
 	w.addClient(request.Plan.TimeRange.Min)
-	defer func() { w.removeClient(ctx, waiting) }()
+	defer func() { w.removeClient(ctx, request, waiting) }()
 	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
 	startUpdate := func() {
 		updateCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -180,8 +182,9 @@ func (w *Window) addWaiter(request Request) (*waiter, error) {
 }
 
 // removeClient lets a running update continue for abandonTimeout after the last client. It ends at once if an operator cancelled
-// that client, if it was the window's only query, or if the tenant has as many such updates as it may run queries. waiting may be nil.
-func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
+// that client, if it was the window's only query, if the tenant has as many such updates as it may run queries, or if this
+// coordinator only stood in for a slow one, whose fill it would repeat. waiting may be nil.
+func (w *Window) removeClient(ctx context.Context, request Request, waiting *waiter) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	shared, t := w.window, w.window.owner
@@ -192,7 +195,7 @@ func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
 	if shared.clientCount--; shared.clientCount > 0 || shared.cancelUpdate == nil {
 		return
 	}
-	if !errors.Is(context.Cause(ctx), ctx.Err()) || shared.firstQueryDone != nil || t.abandonedCount >= t.tenant.Limits.QueryConcurrency {
+	if !errors.Is(context.Cause(ctx), ctx.Err()) || shared.firstQueryDone != nil || t.abandonedCount >= t.tenant.Limits.QueryConcurrency || !request.IsFirstChoice() {
 		shared.cancelUpdate()
 		return
 	}

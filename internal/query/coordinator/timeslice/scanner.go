@@ -17,7 +17,7 @@ type Job struct {
 	RowCount int64
 	// Epoch is that of the listing of Files.
 	Epoch int64
-	// IsRefresh is false for a step of a fill.
+	// IsRefresh is false for a step of a fill, except for its scan of the new commits.
 	IsRefresh bool
 	// IsFirstStep is set if the window has no slices yet.
 	IsFirstStep bool

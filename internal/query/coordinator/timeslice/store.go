@@ -23,6 +23,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/checkpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -96,8 +97,8 @@ type Store struct {
 	size, keptRowBytes int64
 	keepingWindows     map[*window]struct{}
 	tenants            map[tenant.Ref]*tenantWindows
-	// directory has the name of each tenant's newest checkpoint, as of the last listing.
-	directory map[tenant.Ref]string
+	// directory has each tenant's checkpoints, newest first, as of the last listing.
+	directory map[tenant.Ref][]checkpoint.Object
 }
 
 // tenantWindows holds the windows of one tenant incarnation.

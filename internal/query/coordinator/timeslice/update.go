@@ -232,7 +232,8 @@ func (u *update) planJobs(files *snapshotFiles, gapGrid plan.Grid) (jobs []Job) 
 	}
 	for _, snapshot := range set.listSnapshots() {
 		grid := set.selectGrid(snapshot)
-		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(newFiles, grid, func(file *catalogclient.File) bool { return file.OldestRevision > snapshot })})
+		isNew := func(file *catalogclient.File) bool { return file.OldestRevision > snapshot }
+		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(newFiles, grid, isNew), IsRefresh: files.hasCommits})
 	}
 	for _, gap := range gapGrid {
 		set.addSpan(span{GridSpan: gap})
@@ -259,7 +260,7 @@ func (u *update) noteStep(files *snapshotFiles, isRefresh bool) {
 func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresult.Slice, err error) {
 	var scanned []Job
 	for _, job := range jobs {
-		if job.Epoch, job.IsRefresh = u.listing.History.Epoch, !u.isFill; len(job.Files) > 0 {
+		if job.Epoch, job.IsRefresh = u.listing.History.Epoch, job.IsRefresh || !u.isFill; len(job.Files) > 0 {
 			job.RowCount = int64(estimateRowCount(job.Files, getGridBounds(job.Grid))) + fileCostRowCount*int64(len(job.Files))
 			scanned = append(scanned, job)
 		}

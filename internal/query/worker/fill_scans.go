@@ -1,4 +1,0 @@
-package worker
-
-// GetCPUSlotCount returns Config.CPUSlots.
-func (w *Worker) GetCPUSlotCount() int { return w.config.CPUSlots }
