@@ -10,6 +10,7 @@ tags:
   - {name: ingest, description: Needs the scope ingest.}
   - {name: query, description: Needs the scope read or query.}
   - {name: dashboards, description: Reading needs the scope read or query. Changes need the scope query.}
+  - {name: alerts, description: Reading and test runs need the scope read or query. Changes need the scope query.}
   - {name: administration, description: Needs the admin token.}
 paths:
   /healthz:
@@ -389,6 +390,104 @@ paths:
       operationId: deleteDashboard
       summary: Delete a dashboard.
       tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: List the alert rules with their states.
+      tags: [alerts]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/AlertList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/{id}:
+    get:
+      operationId: getAlert
+      summary: Get a rule with its state and its pending and firing instances.
+      tags: [alerts]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putAlert
+      summary: Create or replace a rule.
+      tags: [alerts]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}, description: The ETag of an earlier reply. The reply is 412 if the rule has changed since.}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteAlert
+      summary: Delete a rule and resolve its firing instances.
+      tags: [alerts]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/{id}/history:
+    get:
+      operationId: getAlertHistory
+      summary: List the firing and resolved instances of a rule.
+      tags: [alerts]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/AlertHistory"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/test:
+    post:
+      operationId: testAlert
+      summary: Evaluate a rule over past windows. Nothing is stored or sent.
+      tags: [alerts]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AlertTestRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/AlertTestResult"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/silences:
+    get:
+      operationId: listSilences
+      summary: List the silences that have not ended.
+      tags: [alerts]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/SilenceList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/silences/{id}:
+    put:
+      operationId: putSilence
+      summary: Create or replace a silence.
+      tags: [alerts]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSilence
+      summary: End a silence.
+      tags: [alerts]
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -1036,6 +1135,91 @@ components:
               type: {type: string, description: "line, bar, stat, top or table (the default). A stored dashboard may have, and keep, another value."}
               unit: {type: string}
               width: {type: integer, format: int64}
+    Alert:
+      type: object
+      description: A request's members from state on are ignored.
+      required: [sql]
+      properties:
+        id: {type: string, description: Set by the path.}
+        title: {type: string, description: Required except in a test run.}
+        description: {type: string}
+        sql: {type: string, description: Each row of its result is one instance.}
+        params: {type: object, additionalProperties: true, description: The value of each $name.}
+        range: {type: string, default: 5m, description: The length of a window.}
+        every: {type: string, default: 1m, description: "The distance between windows, at least 10s."}
+        for: {type: string, default: 0s, description: How long a row must persist before it fires.}
+        delay: {type: string, default: 0s, description: How long after its end a window waits for events.}
+        labels: {$ref: "#/components/schemas/Labels"}
+        webhook: {type: string, description: "Receives version 4 of Alertmanager's webhook JSON. A key without the scope query gets only the host."}
+        alertmanager: {type: string, description: "The base URL of an Alertmanager, instead of webhook."}
+        state: {type: string, enum: [ok, pending, firing, no_data, error]}
+        reason: {type: string, description: Explains no_data and error.}
+        evaluated_through: {type: string, format: date-time, description: The end of the last evaluated window.}
+        firing_count: {type: integer}
+        pending_count: {type: integer}
+        truncated_count: {type: integer, description: Rows of the last result beyond the limit on instances.}
+        undelivered_count: {type: integer, description: Instances with a notification that is neither delivered nor silenced.}
+        delivery_error: {type: string}
+        updated_at: {type: string, format: date-time}
+        updated_by: {type: string, description: The ID of the API key.}
+        instances: {$ref: "#/components/schemas/AlertInstances"}
+        warnings: {type: array, items: {type: string}}
+    Labels: {type: object, additionalProperties: {type: string}}
+    AlertInstances:
+      type: array
+      description: Newest first.
+      items:
+        type: object
+        required: [state, active_at]
+        properties:
+          state: {type: string, enum: [pending, firing, resolved]}
+          fingerprint: {type: string}
+          labels: {$ref: "#/components/schemas/Labels"}
+          values: {$ref: "#/components/schemas/Labels"}
+          active_at: {type: string, format: date-time}
+          starts_at: {type: string, format: date-time}
+          ends_at: {type: string, format: date-time}
+          notification: {type: string, enum: [delivered, waiting, silenced]}
+          erased: {type: boolean, description: "The labels and values were removed, because the tenant has deleted events since."}
+    AlertList:
+      type: object
+      required: [alerts, stale]
+      properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, stale: {type: boolean}}
+    AlertHistory:
+      type: object
+      required: [instances, stale]
+      properties: {instances: {$ref: "#/components/schemas/AlertInstances"}, stale: {type: boolean}}
+    AlertTestRequest:
+      type: object
+      description: The members of an Alert, and the range of the windows' ends.
+      required: [sql]
+      additionalProperties: true
+      properties:
+        sql: {type: string}
+        start: {type: string, format: date-time, description: The default is an hour before the last window.}
+        end: {type: string, format: date-time}
+    AlertTestResult:
+      type: object
+      required: [instances, step, window_count]
+      properties:
+        instances: {$ref: "#/components/schemas/AlertInstances"}
+        step: {type: string, description: The distance between the evaluated windows.}
+        window_count: {type: integer}
+        warnings: {type: array, items: {type: string}}
+    Silence:
+      type: object
+      required: [matchers]
+      properties:
+        id: {type: string, description: Set by the path.}
+        matchers: {$ref: "#/components/schemas/Labels"}
+        starts_at: {type: string, format: date-time}
+        ends_at: {type: string, format: date-time}
+        duration: {type: string, description: Replaces ends_at in a request.}
+        comment: {type: string}
+    SilenceList:
+      type: object
+      required: [silences, stale]
+      properties: {silences: {type: array, items: {$ref: "#/components/schemas/Silence"}}, stale: {type: boolean}}
     DashboardList:
       type: object
       required: [dashboards, stale]

@@ -33,9 +33,22 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	s.handleTenant("GET /v1/dashboards/{id}", tenant.ScopeRead, s.paceControlRequests(dashboards.ServeGet))
 	s.handleTenant("PUT /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(dashboards.ServePut))
 	s.handleTenant("DELETE /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(dashboards.ServeDelete))
+	s.registerAlertRoutes(s.queryAPI.NewAlerts(s.evaluator))
 
 	s.mux.AddRoute("GET /{$}", serveWebAsset)
 	s.mux.AddRoute("GET /ui/{name...}", serveWebAsset)
+}
+
+func (s *Server) registerAlertRoutes(alerts *queryapi.Alerts) {
+	s.handleTenant("GET /v1/alerts", tenant.ScopeRead, s.paceControlRequests(alerts.ServeList))
+	s.handleTenant("GET /v1/alerts/{id}", tenant.ScopeRead, s.paceControlRequests(alerts.ServeGet))
+	s.handleTenant("GET /v1/alerts/{id}/history", tenant.ScopeRead, s.paceControlRequests(alerts.ServeHistory))
+	s.handleTenant("POST /v1/alerts/test", tenant.ScopeRead, s.paceControlRequests(alerts.ServeTest))
+	s.handleTenant("PUT /v1/alerts/{id}", tenant.ScopeQuery, s.paceControlRequests(alerts.ServePut))
+	s.handleTenant("DELETE /v1/alerts/{id}", tenant.ScopeQuery, s.paceControlRequests(alerts.ServeDelete))
+	s.handleTenant("GET /v1/silences", tenant.ScopeRead, s.paceControlRequests(alerts.ServeSilenceList))
+	s.handleTenant("PUT /v1/silences/{id}", tenant.ScopeQuery, s.paceControlRequests(alerts.ServeSilencePut))
+	s.handleTenant("DELETE /v1/silences/{id}", tenant.ScopeQuery, s.paceControlRequests(alerts.ServeSilenceDelete))
 }
 
 // handleAdmin adds a route that needs the admin token.

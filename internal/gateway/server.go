@@ -19,6 +19,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/adminapi"
+	"github.com/zorvane/zorvane/internal/gateway/alerting"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/directhttp"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
@@ -66,6 +67,7 @@ type Config struct {
 
 	Ingest ingestapi.Config `embed:""`
 	Query  queryapi.Config  `embed:""`
+	Alerts alerting.Config  `embed:""`
 }
 
 // Validate returns an error that names the first invalid flag.
@@ -123,6 +125,7 @@ type Server struct {
 	meters        *metering.Table[metering.Meter]
 	ingestAPI     *ingestapi.API
 	queryAPI      *queryapi.API
+	evaluator     *alerting.Evaluator
 
 	connections    *connectionTracker
 	pauses         pauseDetector
@@ -157,6 +160,9 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		Views: s.Views, Partitions: s.Metastore.PartitionStore, Queue: s.Queue, Objects: s.Objects,
 	})
 	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
+	s.evaluator = alerting.New(n, config.Alerts, alerting.Dependencies{
+		Store: s.Metastore.DocumentStore, Views: s.Views, Query: s.Queries.Query, OpenReplyMemory: s.queryAPI.OpenReplyMemory,
+	})
 	admin := adminapi.New(n, adminapi.Dependencies{
 		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,
 		Recovery: s.Metastore.Recovery,
@@ -229,6 +235,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopLoops()
 	loops.Go(func() { s.followView(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
+	loops.Go(func() { s.evaluator.Run(loopCtx) })
 	loops.Go(func() {
 		retry.RepeatUntilDone(loopCtx, cleanupInterval, func() { s.meters.RemoveDeleted(s.Views.GetView()) })
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -172,5 +173,23 @@ func (c *apiChecker) checkDataOperations(key string) {
 	c.call(200, key, "GET /v1/dashboards", "")
 	c.call(200, key, "GET /v1/dashboards/main", "")
 	c.call(200, key, "DELETE /v1/dashboards/main", "")
+	c.checkAlertOperations(key)
 	c.call(403, key, "GET /admin/v1/status", "")
+}
+
+func (c *apiChecker) checkAlertOperations(key string) {
+	const rule = `{"title": "All", "description": "d", "sql": "SELECT $a AS a, count(*) AS n FROM logs", "params": {"a": 1}, "labels": {"b": "c"},
+		"range": "5s", "every": "10s", "for": "0s", "delay": "1s"}`
+	c.call(200, key, "PUT /v1/alerts/main", rule)
+	c.call(400, key, "PUT /v1/alerts/main", `{"title": "All", "sql": "SELECT 1", "webhook": "http://10.0.0.1"}`)
+	for deadline := time.Now().Add(devclustertest.Timeout); c.call(200, key, "GET /v1/alerts/main", "")["state"] != "firing"; time.Sleep(100 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "the alert does not fire")
+	}
+	require.NotEmpty(c.t, c.call(200, key, "GET /v1/alerts/main/history", "")["instances"])
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/alerts/test", `{"sql": "SELECT 1 AS a", "every": "10m"}`)["instances"])
+	c.call(200, key, "GET /v1/alerts", "")
+	c.call(200, key, "PUT /v1/silences/main", `{"matchers": {"alertname": "main"}, "duration": "1h", "comment": "c"}`)
+	require.NotEmpty(c.t, c.call(200, key, "GET /v1/silences", "")["silences"])
+	c.call(200, key, "DELETE /v1/silences/main", "")
+	c.call(200, key, "DELETE /v1/alerts/main", "")
 }

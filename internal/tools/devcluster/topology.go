@@ -127,6 +127,9 @@ func (p *planner) planProcess(r role, index int) *process {
 		if os.Getenv("ZORVANE_DRAIN_DELAY") == "" {
 			planned.addArguments("--drain-delay", "0s") // No load balancer has to detect the stop.
 		}
+		if os.Getenv("ZORVANE_ALERT_ALLOWED_NETWORKS") == "" {
+			planned.environment = append(planned.environment, "ZORVANE_ALERT_ALLOWED_NETWORKS=127.0.0.0/8,::1/128") // Release 0.2.0 would refuse the flag.
+		}
 		if os.Getenv("ZORVANE_DECODE_SLOTS") == "" {
 			// A thread that waits for the kernel keeps its processor, so on a shared machine the other goroutines need spare ones.
 			planned.addArguments("--decode-slots", fmt.Sprint(cmp.Or(cpus.count, processorCount*2/3)))

@@ -1,0 +1,98 @@
+package alerting
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func compileTestRule(t *testing.T, definition api.AlertRule, keyTables ...tenant.Table) (*Rule, error) {
+	e := &Evaluator{guard: &notify.Guard{}, cpuSlots: fairqueue.NewScheduler(1)}
+	return e.CompileRule(t.Context(), &tenant.Tenant{ID: "acme", Limits: tenant.DefaultLimits()}, keyTables, definition)
+}
+
+func TestLabelsAreTheColumnsThatNoAggregateComputes(t *testing.T) {
+	const counts = "(SELECT service, status, count(*) AS n FROM logs GROUP BY 1, 2)"
+	checkLabels := func(sql string, expected ...string) {
+		t.Helper()
+		rule, err := compileTestRule(t, api.AlertRule{SQL: sql})
+		require.NoError(t, err)
+		compiled, err := plan.Compile(newQuery(&rule.AlertRule, time.Now()))
+		require.NoError(t, err)
+		var labels []string
+		for index, name := range compiled.Columns {
+			if !slices.Contains(rule.MeasureColumns, index) {
+				labels = append(labels, name)
+			}
+		}
+		require.Equal(t, expected, labels)
+	}
+	checkLabels("SELECT count(*) AS n FROM logs HAVING n = 0")
+	checkLabels("SELECT max(message) AS m, upper(service) AS s, 1.0 * count(*) / 2 AS r, 'page' AS severity FROM logs GROUP BY service", "s", "severity")
+	checkLabels("SELECT _time, host FROM logs WHERE level = 'fatal'", "_time", "host")
+	checkLabels("SELECT DISTINCT host FROM logs", "host")
+	checkLabels("SELECT n, status FROM "+counts+" WHERE n > 1", "status")
+	checkLabels("SELECT * FROM "+counts+" WHERE n > 1", "service", "status")
+	checkLabels("SELECT service, sum(n) AS total FROM "+counts+" GROUP BY 1", "service")
+	checkLabels("SELECT status, n / sum(n) OVER () AS share FROM "+counts, "status")
+	checkLabels("SELECT status, count(*) AS n, rank() OVER (ORDER BY count(*)) AS r FROM logs GROUP BY 1", "status")
+	checkLabels("SELECT a.n, b.status, b.n AS m, service FROM "+counts+" a JOIN "+counts+" b USING (service)", "status", "service")
+	checkLabels("SELECT b.status, b.n, count(*) AS c FROM spans s JOIN "+counts+" b ON s.service = lower(b.service) GROUP BY 1, 2", "status")
+	checkLabels("SELECT s.name, count(*) AS c FROM logs l JOIN spans s ON s.trace_id = l.trace_id GROUP BY 1", "name")
+	checkLabels("SELECT service, count(*) AS n FROM logs GROUP BY 1 UNION ALL SELECT name, 0 FROM spans", "service")
+	checkLabels("SELECT service, (SELECT count(*) FROM spans) AS total FROM logs GROUP BY 1", "service")
+	checkLabels("SELECT unnest(tags) AS tag FROM logs", "tag")
+	checkLabels("SELECT min(_time) AS first, service FROM "+"(SELECT _time, service FROM logs ORDER BY _time LIMIT 5) GROUP BY 2", "service")
+}
+
+func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
+	const sql = "SELECT service, count(*) AS n FROM logs GROUP BY 1"
+	checkRefusal := func(expected string, definition api.AlertRule, keyTables ...tenant.Table) {
+		t.Helper()
+		_, err := compileTestRule(t, definition, keyTables...)
+		require.ErrorContains(t, err, expected)
+	}
+	checkRefusal("sql is empty", api.AlertRule{})
+	checkRefusal("position 8", api.AlertRule{SQL: "SELECT FROM logs"})
+	checkRefusal("region", api.AlertRule{SQL: "SELECT 1 FROM logs WHERE region = $region"})
+	checkRefusal("EXPLAIN", api.AlertRule{SQL: "EXPLAIN " + sql})
+	checkRefusal("metrics", api.AlertRule{SQL: "SELECT 1 FROM metrics"})
+	checkRefusal("the limit is 16384", api.AlertRule{SQL: sql + strings.Repeat(" ", 16<<10)})
+	checkRefusal("every is 9s", api.AlertRule{SQL: sql, Every: tenant.Duration(9 * time.Second)})
+	checkRefusal("range is -1m", api.AlertRule{SQL: sql, Range: tenant.Duration(-time.Minute)})
+	checkRefusal(`"service" conflicts`, api.AlertRule{SQL: sql, Labels: map[string]string{"service": "a"}})
+	checkRefusal(`"a_b" conflicts with "a.b"`, api.AlertRule{SQL: `SELECT 1 AS "a.b", 2 AS a_b`})
+	checkRefusal(`"alertname" conflicts`, api.AlertRule{SQL: "SELECT 1 AS alertname"})
+	checkRefusal("webhook: host", api.AlertRule{SQL: sql, AlertDestination: api.AlertDestination{Webhook: "http://10.0.0.1/"}})
+	checkRefusal("at most one", api.AlertRule{SQL: sql, AlertDestination: api.AlertDestination{Webhook: "https://a.test", Alertmanager: "https://b.test"}})
+	checkRefusal(`may not use the table "logs"`, api.AlertRule{SQL: "SELECT name FROM spans WHERE name IN (SELECT message FROM logs)"}, tenant.Spans)
+}
+
+func TestScheduleCatchesUpWithoutGapsAndSurvivesAClockThatIsSetBack(t *testing.T) {
+	now := time.Date(2027, 1, 8, 4, 0, 3, 0, time.UTC)
+	for _, definition := range []struct{ every, window time.Duration }{{10 * time.Second, 10 * time.Second}, {10 * time.Second, 5 * time.Minute}, {time.Minute, 3 * time.Minute}, {15 * time.Second, time.Minute}} {
+		rule := Rule{AlertRule: api.AlertRule{ID: "a", Every: tenant.Duration(definition.every), Range: tenant.Duration(definition.window), Delay: tenant.Duration(time.Minute)}}
+		s := rule.getSchedule("acme")
+		latest := s.findLastDueEnd(now)
+		require.WithinRange(t, latest, now.Add(-time.Minute-definition.every), now.Add(-time.Minute))
+		for end := s.findLastDueEnd(now.Add(-15 * time.Minute)); end.Before(latest); {
+			next, hasSkipped := s.findNextEnd(end, now)
+			require.False(t, hasSkipped)
+			require.WithinRange(t, next, end.Add(definition.every), getEarlierTime(latest, end.Add(max(definition.every, definition.window/2))))
+			end = next
+		}
+		_, hasSkipped := s.findNextEnd(latest.Add(-24*time.Hour), now)
+		require.True(t, hasSkipped)
+		next, _ := s.findNextEnd(latest.Add(24*time.Hour), now)
+		require.Equal(t, latest.Add(definition.every), next)
+	}
+}

@@ -1,0 +1,161 @@
+package alerting
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// queryCapacity is the total weight of a tenant's running queries. Each weighs a share that follows the tenant's current limit.
+const queryCapacity = 1 << 30
+
+// endedSilenceLifetime covers the difference between the clocks of gateways.
+const endedSilenceLifetime = time.Minute
+
+// tenantRunner has what the rules of one tenant share. No rule waits for anything of another tenant, except for the fair turns at
+// the CPU and the metastore.
+type tenantRunner struct {
+	*Evaluator
+	ref   tenant.Ref
+	shard *shard
+	// lifetime ends with the claim of the shard, or once the tenant is deleted or has no documents.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	watermark  watermark
+	states     stateWriter
+	querySlots *semaphore.Weighted
+	sendSlots  sendSlots
+	// silenceDeletion is held while ended silences are deleted.
+	silenceDeletion sync.Mutex
+
+	mutex    sync.Mutex // Guards the fields below, and the mutable ones of each ruleRunner.
+	rules    map[string]*ruleRunner
+	silences []Silence
+	// deletionSnapshot is the tenant's DeletionSnapshot as of the last view.
+	deletionSnapshot int64
+}
+
+func newTenantRunner(e *Evaluator, ref tenant.Ref, owned *shard) *tenantRunner {
+	t := &tenantRunner{Evaluator: e, ref: ref, shard: owned, querySlots: semaphore.NewWeighted(queryCapacity), rules: map[string]*ruleRunner{}}
+	t.lifetime, t.cancel = context.WithCancel(owned.lifetime)
+	t.states.writeBatch = func(definitions map[string]json.RawMessage) error {
+		err := t.noteFencing(e.Store.WriteAlertStates(t.lifetime, owned.claim, ref, definitions))
+		if err == nil {
+			e.metrics.stateWrites.Add(float64(len(definitions)))
+		}
+		return err
+	}
+	return t
+}
+
+// noteFencing returns err. If that is metaapi.ErrFenced, it first stops the shard.
+func (t *tenantRunner) noteFencing(err error) error {
+	if errors.Is(err, metaapi.ErrFenced) {
+		t.shard.cancel()
+	}
+	return err
+}
+
+// getTenant returns the tenant's current record.
+func (t *tenantRunner) getTenant() (*tenant.Tenant, error) {
+	owner, exists := t.Views.GetView().GetTenant(t.ref.ID)
+	if !exists || owner.Ref() != t.ref {
+		return nil, apierror.New(apierror.Unavailable, "tenant_not_found", "the evaluating gateway does not know tenant %q yet", t.ref.ID)
+	}
+	return owner, nil
+}
+
+// evaluateWindow runs the query of rule once the events that were acknowledged before instant are visible.
+// The tenant's rules use at most half of its query_concurrency.
+func (t *tenantRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instant time.Time) (*result, error) {
+	owner, err := t.getTenant()
+	if err != nil {
+		return nil, err
+	}
+	if owner.IsSuspended {
+		return nil, apierror.New(apierror.Unavailable, "tenant_suspended", "tenant %q is suspended", owner.ID)
+	}
+	snapshot, err := t.watermark.waitUntil(ctx, instant, func() error { return t.watermark.advance(t.lifetime, t.Query, owner) })
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, apierror.From(err).Code, "acknowledged events may be missing: %v", err)
+	}
+	weight := int64(queryCapacity / ((owner.Limits.QueryConcurrency + 1) / 2))
+	if err := t.querySlots.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer t.querySlots.Release(weight)
+	current, err := t.queryWindow(ctx, owner, rule, end, max(snapshot, owner.DeletionSnapshot))
+	if err != nil {
+		return nil, err
+	}
+	return current, t.watermark.checkNotRestored(snapshot, current.snapshot)
+}
+
+// getRunnerLocked returns the runner of a rule, and creates one that is not started if there is none.
+func (t *tenantRunner) getRunnerLocked(id string) *ruleRunner {
+	if t.rules[id] == nil {
+		t.rules[id] = newRuleRunner(t, id)
+	}
+	return t.rules[id]
+}
+
+// applyDeletionSnapshot restarts every rule if the tenant has deleted events since the last call.
+func (t *tenantRunner) applyDeletionSnapshot(snapshot int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if snapshot > t.deletionSnapshot {
+		t.deletionSnapshot = snapshot
+		for _, runner := range t.rules {
+			runner.interrupt()
+		}
+	}
+}
+
+// deleteEndedSilences deletes the silences that ended more than endedSilenceLifetime ago, unless an earlier call is still doing so.
+func (t *tenantRunner) deleteEndedSilences() {
+	hasEnded := func(s *Silence) bool { return clock.Now().Sub(s.EndsAt) > endedSilenceLifetime }
+	t.mutex.Lock()
+	ended := slices.DeleteFunc(slices.Clone(t.silences), func(s Silence) bool { return !hasEnded(&s) })
+	t.mutex.Unlock()
+	if len(ended) == 0 || !t.silenceDeletion.TryLock() {
+		return
+	}
+	t.tasks.Go(func() {
+		defer t.silenceDeletion.Unlock()
+		for _, silence := range ended {
+			// A failed deletion is repeated by the next call.
+			_ = t.Store.UpdateDocument(t.lifetime, metastore.SilenceKind, t.ref, silence.ID, func(stored json.RawMessage) (json.RawMessage, error) {
+				var current Silence
+				if json.Unmarshal(stored, &current) == nil && hasEnded(&current) {
+					return nil, nil
+				}
+				return stored, nil
+			})
+		}
+	})
+}
+
+// getProgress returns the time, at most limit, before which every evaluation that was due is done. hasRules is false if there is none to do.
+func (t *tenantRunner) getProgress(limit time.Time) (progress time.Time, hasRules bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress = limit
+	for _, runner := range t.rules {
+		if runner.rule != nil {
+			progress = getEarlierTime(progress, runner.dueAt)
+		}
+	}
+	return progress, len(t.rules) > 0
+}

@@ -1,0 +1,163 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
+	"github.com/zorvane/zorvane/internal/gateway/alerting/notify/notifytest"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// alertWindow is both the range and the interval of the rules, so that each event is in one window, and a skipped window loses a firing.
+const alertWindow = 10 * time.Second
+
+// alertedTenant sends events with two kinds of label: "steady", and one that changes with each window.
+type alertedTenant struct {
+	key      string
+	client   *client.Client
+	receiver *notifytest.Receiver
+
+	mutex sync.Mutex // Guards windows.
+	// windows has each label and end of a window for which an event was sent. It is true if one was acknowledged before that end.
+	windows map[labelledWindow]bool
+}
+
+type labelledWindow struct {
+	label string
+	end   int64
+}
+
+func (a *alertedTenant) sendEvents(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for retry.Sleep(ctx, time.Second) {
+		requests.Go(func() {
+			now := time.Now()
+			end := now.Truncate(alertWindow).Add(alertWindow)
+			labels := []string{"steady", fmt.Sprint("until-", end.Unix())}
+			var body []byte
+			for _, label := range labels {
+				body = fmt.Appendf(body, `{"_time": %q, "label": %q}`+"\n", now.Format(time.RFC3339Nano), label)
+			}
+			attemptCtx, cancel := context.WithDeadline(context.WithoutCancel(ctx), end)
+			defer cancel()
+			_, err := a.client.Ingest(attemptCtx, client.IngestRequest{Table: tenant.Logs, Body: body})
+			isAcknowledged := err == nil && time.Now().Before(end)
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			for _, label := range labels {
+				window := labelledWindow{label, end.Unix()}
+				a.windows[window] = a.windows[window] || isAcknowledged
+			}
+		})
+	}
+}
+
+// checkNotifications compares the windows in which the delivered instances fired with those that had events.
+func (a *alertedTenant) checkNotifications() error {
+	firings, resolutions := map[string]notifytest.Notification{}, map[string]notifytest.Notification{}
+	for _, n := range a.receiver.List() {
+		key := fmt.Sprint(n.Labels["label"], " ", n.StartsAt.Unix())
+		received := map[string]map[string]notifytest.Notification{notify.StatusFiring: firings, notify.StatusResolved: resolutions}[n.Status]
+		if earlier, isRepeated := received[key]; isRepeated && (earlier.Key != n.Key || !earlier.EndsAt.Equal(n.EndsAt)) {
+			return fmt.Errorf("two notifications of %s differ: %+v and %+v", key, earlier, n)
+		} else if _, hasFired := firings[key]; n.Status == notify.StatusResolved && !hasFired {
+			return fmt.Errorf("%s was resolved before it fired", key)
+		}
+		received[key] = n
+	}
+	if len(firings) != len(resolutions) {
+		return fmt.Errorf("the firings are %v, and the resolutions %v", slices.Sorted(maps.Keys(firings)), slices.Sorted(maps.Keys(resolutions)))
+	}
+	covered := map[labelledWindow]bool{}
+	for key, n := range resolutions {
+		for end := n.StartsAt; end.Before(n.EndsAt); end = end.Add(alertWindow) {
+			window := labelledWindow{n.Labels["label"], end.Unix()}
+			if _, hadEvents := a.windows[window]; !hadEvents || covered[window] {
+				return fmt.Errorf("%s fired in the window %v, which has no event or another instance", key, window)
+			}
+			covered[window] = true
+		}
+	}
+	for window, isAcknowledged := range a.windows {
+		if isAcknowledged && !covered[window] {
+			return fmt.Errorf("the window %v has an acknowledged event, and is in none of the instances %v", window, slices.Sorted(maps.Keys(resolutions)))
+		}
+	}
+	return nil
+}
+
+func TestAlertsAreDeliveredThroughKillsPausesAndALostQuorum(t *testing.T) {
+	h := startHarness(t, options{})
+	h.startLoad()
+	ctx, stopEvents := context.WithCancel(t.Context())
+	defer stopEvents()
+	var senders sync.WaitGroup
+	tenants := make([]*alertedTenant, 6)
+	for index := range tenants {
+		key := h.CreateTenant(fmt.Sprint("alerted-", index), nil)
+		a := &alertedTenant{key: key, client: h.Admin.WithToken(key), receiver: notifytest.Start(t), windows: map[labelledWindow]bool{}}
+		_, err := a.client.PutAlert(t.Context(), api.AlertRule{
+			ID: "labels", Title: "Labels", SQL: "SELECT label, count(*) AS n FROM logs GROUP BY 1", Range: tenant.Duration(alertWindow), Every: tenant.Duration(alertWindow),
+			AlertDestination: api.AlertDestination{Webhook: a.receiver.URL},
+		})
+		require.NoError(t, err)
+		tenants[index] = a
+		senders.Go(func() { a.sendEvents(ctx) })
+	}
+	tenants[0].receiver.IsDead.Store(true)
+	waitForState := func(gateway string, expected api.AlertState) {
+		t.Helper()
+		for _, a := range tenants {
+			direct := client.New(client.Config{URLs: []string{h.GetNode(gateway).URL}, Token: a.key, MaxAttempts: 1})
+			h.waitUntil(fmt.Sprint("a rule is ", expected), func(ctx context.Context) error {
+				alert, err := direct.GetAlert(ctx, "labels")
+				if err == nil && (alert.State != expected || len(alert.Instances) == 0) {
+					return fmt.Errorf("the rule is %+v", alert)
+				}
+				return err
+			})
+			direct.CloseIdleConnections()
+		}
+	}
+	waitForState("gateway-0", api.AlertFiring)
+
+	resumeWriters := h.pauseNodes(h.listNames("writer")...)
+	waitForState("gateway-0", api.AlertNoData)
+	resumeGateway := h.pauseNodes("gateway-0") // It returns with queries and states that its successor has overtaken.
+	resumeWriters()
+	waitForState("gateway-1", api.AlertFiring)
+	resumeGateway()
+
+	restartMembers := h.killNodes("metastore-0", "metastore-1")
+	for _, name := range []string{"gateway-0", "gateway-1", "query-worker-0"} {
+		h.killNodes(name)()
+	}
+	waitForState("gateway-1", api.AlertNoData)
+	restartMembers()
+	stopEvents()
+	senders.Wait()
+	for _, a := range tenants[1:] {
+		h.waitUntil("the notifications match the events", func(context.Context) error { return a.checkNotifications() })
+	}
+	require.Empty(t, tenants[0].receiver.List())
+	tenants[0].receiver.IsDead.Store(false)
+	h.checkPromises()
+	h.waitUntil("the revived webhook has every notification", func(context.Context) error { return tenants[0].checkNotifications() })
+	for _, a := range tenants {
+		assert.NoError(t, a.checkNotifications())
+		assert.Greater(t, len(a.windows), 2*3, "the events span at least four windows")
+	}
+}
