@@ -23,6 +23,7 @@ type commands struct {
 	Query    cli.QueryCommand    `cmd:"" group:"Events" help:"Run an SQL query."`
 	Context  cli.ContextCommand  `cmd:"" group:"Events" help:"Print the lines of one source around an event."`
 	Patterns cli.PatternsCommand `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
+	Alert    cli.AlertCommand    `cmd:"" group:"Events" help:"Create, test, list and silence alerts."`
 	Tables   cli.TablesCommand   `cmd:"" group:"Events" help:"List the tables that the key may use."`
 	Tail     cli.TailCommand     `cmd:"" group:"Events" help:"Print events as they arrive."`
 	Usage    cli.UsageCommand    `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
