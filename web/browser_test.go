@@ -25,7 +25,7 @@ func TestBrowser(t *testing.T) {
 			"panels": testPanels, "links": testLinks, "drafts": testDrafts, "concurrent edits": testConcurrentEdits, "misread input": testMisreadInput,
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
-			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation,
+			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -82,6 +82,8 @@ func testDemoAndStatus(t *testing.T, cluster *devclustertest.Cluster) {
 	p.waitForCount(".panel:has(.top-value, .event)", 3)
 	require.Empty(t, p.getTexts(".notice"))
 	p.saveScreenshot("demo-dashboard")
+
+	followDemoIncident(p)
 
 	p.typeKeys("2")
 	p.clickText("td a", "")

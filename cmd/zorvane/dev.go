@@ -15,7 +15,7 @@ import (
 
 type devCommand struct {
 	devcluster.Config
-	Demo bool `help:"Create tenants and a dashboard, send traffic, and print a sign-in link and a query."`
+	Demo bool `help:"Create tenants, a dashboard and an alert, send traffic, and print a sign-in link and a query."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {

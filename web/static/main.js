@@ -2,6 +2,8 @@
 
 /** @import { MountPage } from './lib/route.js' */
 /** @import { CredentialKind } from './lib/session.js' */
+import { mountAlertList } from './alerts/list.js';
+import { mountAlert } from './alerts/page.js';
 import { openHelp } from './components/help.js';
 import { getErrorMessage } from './components/notice.js';
 import { mountSignIn } from './components/sign-in.js';
@@ -36,6 +38,7 @@ const pages = [
   { name: 'dashboards', title: 'Dashboards', credentialKind: 'key', mount: mountDashboardList, mountItem: mountDashboard },
   { name: 'usage', title: 'Usage', credentialKind: 'key', mount: mountUsage },
   { name: 'cluster', title: 'Cluster', credentialKind: 'admin', mount: mountCluster },
+  { name: 'alerts', title: 'Alerts', credentialKind: 'key', mount: mountAlertList, mountItem: mountAlert },
 ];
 
 const header = createElement('header', 'top-bar');

@@ -1,4 +1,4 @@
-// Package demo fills a development cluster with realistic traffic: a web shop with linked traces and logs and a dashboard,
+// Package demo fills a development cluster with realistic traffic: a web shop with linked traces and logs, a dashboard and an alert,
 // a tenant that sends the reference workload, and one that exceeds its quota.
 package demo
 
@@ -48,9 +48,13 @@ func Run(ctx context.Context, admin *client.Client, url string, output io.Writer
 	if err := saveDashboard(ctx, admin.WithToken(shopKey)); err != nil {
 		return fmt.Errorf("save the demo dashboard: %w", err)
 	}
+	if err := saveAlert(ctx, admin.WithToken(shopKey)); err != nil {
+		return fmt.Errorf("save the demo alert: %w", err)
+	}
 	fmt.Fprintf(output, "\nDemo tenant \"shop\" is receiving events. This link signs in to the web UI:\n\n  %[1]s/#/search?key=%[2]s\n\n"+
+		"The shop has an incident. Follow it from the alert to its cause:\n\n  %[1]s/#/alerts/%[4]s?key=%[2]s\n\n"+
 		"Or, in a few seconds:\n\n  export ZORVANE_KEY=%[2]s\n"+
-		"  curl -H \"Authorization: Bearer $ZORVANE_KEY\" %[1]s/v1/query \\\n    -d '{\"sql\": %[3]q}'\n\n", url, shopKey, sampleQuery)
+		"  curl -H \"Authorization: Bearer $ZORVANE_KEY\" %[1]s/v1/query \\\n    -d '{\"sql\": %[3]q}'\n\n", url, shopKey, sampleQuery, shopAlert.ID)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return sendShopTraffic(ctx, admin.WithToken(shopKey)) })

@@ -15,10 +15,14 @@ import (
 
 const (
 	meanRequestsPerSecond = 8
-	// An incident of incidentDuration ends each incidentPeriod.
-	incidentPeriod   = 8 * time.Minute
-	incidentDuration = 90 * time.Second
-	// During an incident, a fragile operation is slower by incidentSlowdown and fails with incidentFailureRate.
+	// Every incidentPeriod, faultyVersion of faultyService runs in faultyRegion for incidentDuration. The history ends in the middle of that.
+	incidentPeriod   = history / 2
+	incidentDuration = 5 * time.Minute
+	faultyService    = "payments"
+	faultyRegion     = "us-east-1"
+	faultyVersion    = "2.14.0"
+	stableVersion    = "2.13.4"
+	// In faultyVersion, a fragile operation is slower by incidentSlowdown and fails with incidentFailureRate.
 	incidentSlowdown    = 6
 	incidentFailureRate = 0.6
 )
@@ -70,6 +74,7 @@ var (
 type shop struct {
 	random             *rand.Rand
 	start, nextRequest time.Time
+	isFaultDeployed    bool
 	events             map[tenant.Table][]fields
 }
 
@@ -81,6 +86,7 @@ func newShop(seed uint64, start time.Time) *shop {
 func (s *shop) generateUntil(end time.Time) (map[tenant.Table][]byte, error) {
 	s.events = map[tenant.Table][]fields{}
 	for s.nextRequest.Before(end) {
+		s.simulateDeploy(s.nextRequest)
 		s.simulateRequest(s.nextRequest)
 		rate := meanRequestsPerSecond * (1 + 0.3*math.Sin(s.nextRequest.Sub(s.start).Seconds()/70))
 		s.nextRequest = s.nextRequest.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
@@ -104,11 +110,24 @@ func (s *shop) addEvent(table tenant.Table, eventTime time.Time, common, event f
 	s.events[table] = append(s.events[table], event)
 }
 
+// simulateDeploy deploys faultyVersion or rolls it back, if that is due at now.
+func (s *shop) simulateDeploy(now time.Time) {
+	isDue := (now.Sub(s.start)+incidentDuration/2)%incidentPeriod < incidentDuration
+	if isDue == s.isFaultDeployed {
+		return
+	}
+	event := fields{"name": "rollback", "version": stableVersion, "message": "roll back to " + stableVersion}
+	if s.isFaultDeployed = isDue; isDue {
+		event = fields{"name": "deploy", "version": faultyVersion, "message": "shrink the connection pool of the card processor"}
+	}
+	s.addEvent(tenant.Events, now, fields{"service": faultyService, "region": faultyRegion}, event)
+}
+
 func (s *shop) simulateRequest(start time.Time) {
 	route := routes[s.random.IntN(len(routes))]
 	request := fields{
 		"trace_id": fmt.Sprintf("%016x%016x", s.random.Uint64(), s.random.Uint64()),
-		"region":   []string{"eu-west-1", "eu-west-1", "us-east-1"}[s.random.IntN(3)],
+		"region":   []string{"eu-west-1", "eu-west-1", faultyRegion}[s.random.IntN(3)],
 		"user.id":  1000 + s.random.IntN(4000),
 	}
 	if end, isFailed := s.simulateSpan(route, request, "", start); route == &orderRoute && !isFailed {
@@ -121,9 +140,12 @@ func (s *shop) simulateSpan(op *operation, request fields, parentID string, star
 	spanID := fmt.Sprintf("%016x", s.random.Uint64())
 	common := fields{"span_id": spanID, "service": op.service, "host": fmt.Sprintf("%s-%d", op.service, s.random.IntN(3))}
 	maps.Copy(common, request)
+	if common["version"] = stableVersion; s.isFaultDeployed && op.service == faultyService && request["region"] == faultyRegion {
+		common["version"] = faultyVersion
+	}
 	ownTime := time.Duration(op.medianMS * math.Exp(0.45*s.random.NormFloat64()) * float64(time.Millisecond))
 	failureRate := op.failureRate
-	if op.isFragile && start.Sub(s.start)%incidentPeriod >= incidentPeriod-incidentDuration {
+	if op.isFragile && common["version"] == faultyVersion {
 		ownTime, failureRate = ownTime*incidentSlowdown, incidentFailureRate
 		s.addEvent(tenant.Logs, start.Add(ownTime/2), common, fields{"level": "warn", "message": "upstream is slow, retrying", "attempt": 2})
 	}

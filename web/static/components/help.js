@@ -23,7 +23,7 @@ const sections = {
     ['t [ ] -', 'Time picker, earlier, later, zoom out'],
     ['r f', 'Refresh, follow'],
     ['s e', 'Copy a link, export'],
-    ['1 2 3 4 5', 'Search, traces, dashboards, usage, cluster'],
+    ['1 2 3 4 5 6', 'Search, traces, dashboards, usage, cluster, alerts'],
   ],
 };
 

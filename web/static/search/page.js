@@ -1,6 +1,7 @@
 /** @import { FieldActions } from '../components/event-details.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { Search } from './results.js' */
+import { openRuleEditorForSearch } from '../alerts/editor.js';
 import { moveFocus } from '../components/event-list.js';
 import { getErrorMessage } from '../components/notice.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
@@ -193,6 +194,10 @@ export function mountSearch(container, initialRoute, pageSignal) {
         createButton('Link', copyResultLink, { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Export', exportResult, { title: 'Export as CSV or NDJSON (e)' }),
         canEditDashboards() && createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
+        canEditDashboards() &&
+          createButton('Alert', () => openRuleEditorForSearch(queryBox.getText(), search.table), {
+            title: 'Be notified when it matches',
+          }),
       ),
     ),
     sidebar.element,

@@ -133,7 +133,7 @@ export function buildTraceLogsSearch(traceId) {
 }
 
 /** @param {string} table @param {string} search */
-function formatSource(table, search) {
+export function formatSource(table, search) {
   return `FROM ${table}${search.trim() && ` WHERE search(${quoteSql(search)})`}`;
 }
 
