@@ -168,6 +168,7 @@ func (c *apiChecker) checkDataOperations(key string) {
 	c.call(200, key, "GET /v1/usage", "")
 	c.call(200, key, "GET /v1/usage/history?start=2027-01&format=csv", "")
 	c.call(200, key, "GET /v1/identity", "")
+	c.call(200, key, "GET /v1/tables", "")
 	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10,
 		"panels": [{"title": "All", "sql": "SELECT count(*) FROM logs", "type": "stat", "unit": "ms", "width": 1}]}`)
 	c.call(200, key, "GET /v1/dashboards", "")
