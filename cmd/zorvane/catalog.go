@@ -81,7 +81,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
 			SyncChangeLog: backups.Sync, ListUploadProblems: placements.ListProblems,
 		})
-		winnerFinder := dedupclient.CheckedClaimer{
+		winnerFinder := dedupclient.Resolver{
 			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
 		}
 		m.register(func() error {

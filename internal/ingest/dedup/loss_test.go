@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"context"
 	"sync"
 	"testing"
 	"time"
@@ -28,7 +27,7 @@ type lossFixture struct {
 	store   metastore.PartitionStore
 	views   *metastore.Watcher
 	records *queuetest.Queue
-	client  dedupclient.Claimer
+	client  dedupclient.Resolver
 	// clientViews changes only in refreshView.
 	clientViews delayedViews
 }
@@ -41,7 +40,7 @@ func newLossFixture(t *testing.T) *lossFixture {
 	_, err = leadership.CreatePartitions(t.Context(), data, data, data, clusterview.Partition{Kind: clusterview.PartitionClaims, State: clusterview.PartitionActive})
 	require.NoError(t, err)
 	f := &lossFixture{t: t, store: store.PartitionStore, views: store.WatchView(""), records: queuetest.New()}
-	f.client = dedupclient.CheckedClaimer{Claimer: dedupclient.NewClient(n.RPC, &f.clientViews, f.store), Views: &f.clientViews, Store: f.store, Queue: f.records}
+	f.client = dedupclient.Resolver{Claimer: dedupclient.NewClient(n.RPC, &f.clientViews, f.store), Views: &f.clientViews, Store: f.store, Queue: f.records}
 	t.Cleanup(store.Register(n).Close)
 	server := NewServer(n, f.views, f.records)
 	var group sync.WaitGroup
@@ -64,11 +63,11 @@ func (f *lossFixture) appendCopy(partition uint32) dedupclient.Location {
 }
 
 // prepareCopy reads the copy's partition from its start, in the epoch that the client's view has.
-func (f *lossFixture) prepareCopy(location dedupclient.Location) (context.Context, error) {
+func (f *lossFixture) prepareCopy(location dedupclient.Location) (dedupclient.Scope, error) {
 	partition, _ := f.clientViews.GetView().GetPartition(location.Partition)
 	next := clusterview.Position(f.records.ListRecords(partition.ID)[location.Offset].Next)
-	ctx := dedupclient.WithOwnerEpochs(f.t.Context(), map[uint32]uint64{partition.ID: partition.OwnerEpoch})
-	return ctx, dedupclient.PrepareClaims(ctx, f.store, f.records, []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: next}})
+	scope := dedupclient.Scope{OwnerEpochs: map[uint32]uint64{partition.ID: partition.OwnerEpoch}}
+	return scope, dedupclient.PrepareClaims(f.t.Context(), f.store, f.records, []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: next}})
 }
 
 func buildClaims(location dedupclient.Location) []dedupclient.Claim {
@@ -79,11 +78,11 @@ func buildClaims(location dedupclient.Location) []dedupclient.Claim {
 func (f *lossFixture) claimCopy(location dedupclient.Location) (winner dedupclient.Location) {
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		f.refreshView(t)
-		ctx, err := f.prepareCopy(location)
+		scope, err := f.prepareCopy(location)
 		require.NoError(t, err)
-		winners, err := f.client.Claim(ctx, buildClaims(location))
+		outcome, err := f.client.Resolve(f.t.Context(), scope, buildClaims(location))
 		require.NoError(t, err)
-		winner = winners[0]
+		winner = outcome.Winners[0]
 	}, time.Minute, 5*time.Millisecond)
 	return winner
 }
@@ -127,11 +126,11 @@ func TestResentCopyWinsAfterTheSameBackupIsRestoredTwice(t *testing.T) {
 	firstRestore := f.clientViews.GetView().GetContents()
 	firstRestore.Losses = []clusterview.Loss{{Partition: secondPartition, EndOffset: 1, IsSkipped: true}}
 	f.clientViews.Store(clusterview.NewView(firstRestore))
-	ctx, err := f.prepareCopy(resent)
+	scope, err := f.prepareCopy(resent)
 	require.NoError(t, err)
-	winners, err := f.client.Claim(ctx, buildClaims(resent))
+	outcome, err := f.client.Resolve(f.t.Context(), scope, buildClaims(resent))
 	require.NoError(t, err)
-	require.Equal(t, resent, winners[0])
+	require.Equal(t, resent, outcome.Winners[0])
 
 	for _, partition := range []uint32{firstPartition, secondPartition} {
 		require.NoError(t, f.store.RecordLoss(t.Context(), clusterview.Loss{Partition: partition, EndOffset: 1, IsSkipped: true}))
@@ -156,20 +155,20 @@ func TestStaleWritersCannotUseOrRenewALostClaim(t *testing.T) {
 	f := newLossFixture(t)
 	rollBack, lost := f.records.SavePartition(firstPartition), f.appendCopy(firstPartition)
 	require.Equal(t, lost, f.claimCopy(lost))
-	lostContext, err := f.prepareCopy(lost)
+	lostScope, err := f.prepareCopy(lost)
 	require.NoError(t, err)
 	rollBack()
 
 	resent := f.appendCopy(secondPartition)
-	ctx, err := f.prepareCopy(resent)
+	scope, err := f.prepareCopy(resent)
 	require.NoError(t, err)
-	_, err = f.client.Claim(ctx, buildClaims(resent))
+	_, err = f.client.Resolve(f.t.Context(), scope, buildClaims(resent))
 	require.ErrorIs(t, err, queue.ErrDiverged)
-	_, err = f.client.Claim(ctx, buildClaims(resent))
+	_, err = f.client.Resolve(f.t.Context(), scope, buildClaims(resent))
 	require.ErrorContains(t, err, "lacks the loss")
 
 	f.refreshView(t)
-	_, err = f.client.Claim(lostContext, buildClaims(lost))
+	_, err = f.client.Resolve(f.t.Context(), lostScope, buildClaims(lost))
 	require.ErrorIs(t, err, metaapi.ErrFenced)
 	require.Equal(t, resent, f.claimCopy(resent))
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -96,7 +95,6 @@ func (w *writer) followAssignments(ctx, commitContext context.Context) {
 
 // runPipeline consumes owned until readContext ends.
 func (w *writer) runPipeline(readContext, commitContext context.Context, owned assignment) {
-	readContext = dedupclient.WithOwnerEpochs(readContext, owned.ownerEpochs)
 	for backoff := (retry.Backoff{}); readContext.Err() == nil; backoff.Wait(readContext) {
 		if err := w.consume(readContext, commitContext, owned); readContext.Err() == nil {
 			w.logger.Warn("restarting from the committed positions", "error", err)

@@ -44,7 +44,6 @@ func (q *outageQueue) GetBacklog(ctx context.Context, partition uint32, position
 // claimFirstRecord claims data at offset 0 of a partition, as a replay does, and returns the number of rows that won.
 func (f *fixture) claimFirstRecord(partitionIndex int, data []byte) (rowCount int, err error) {
 	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
-	w.Claimer = dedupclient.CheckedClaimer{Claimer: f.Claimer, Views: f.Views, Store: f.Partitions, Queue: f.Queue}
 	remaining, err := w.claimRecord(f.Context(), &payload.QueuedPointer{Partition: f.partitions[partitionIndex].ID, Data: data})
 	if remaining == nil {
 		return 0, err

@@ -28,22 +28,23 @@ func (w *writer) dropDuplicateEvents(ctx context.Context, scope *claimScope, rec
 	if len(identified) == 0 {
 		return nil
 	}
-	var verdicts []verdict
+	var outcome dedupclient.Outcome
 	if err := w.retryUntilDone(ctx, "claim", func() (err error) {
-		_, verdicts, err = w.makeClaims(ctx, scope, claims)
+		outcome, err = w.resolveClaims(ctx, scope, claims)
 		return err
 	}); err != nil {
 		return err
 	}
 	var decoded batch.Record
+	verdicts := outcome.Verdicts
 	for _, r := range identified {
 		own := verdicts[:len(r.claimedRows)]
-		if verdicts = verdicts[len(own):]; slices.ContainsFunc(own, verdict.isDeferred) {
+		if verdicts = verdicts[len(own):]; slices.ContainsFunc(own, dedupclient.Verdict.IsDeferred) {
 			r.deferClaim(slices.Max(own)) // It keeps all rows, because content keys depend on them.
 			continue
 		}
 		for index, row := range r.claimedRows {
-			if own[index] == verdictLost {
+			if own[index] == dedupclient.VerdictLost {
 				r.lostRows.Add(int(row))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -57,7 +58,7 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 	defer stopUploads()
 	source := w.newReader(owned, positions)
 	pending, encode := make(chan *pendingPack, maxPendingPacks), encodeFunc(w.encodeShared)
-	scope := claimScope{hasTaken: source.hasTaken, timeout: sharedTimeout, isShared: true}
+	scope := claimScope{Scope: dedupclient.Scope{OwnerEpochs: owned.ownerEpochs, HasRecord: source.hasTaken}, timeout: sharedTimeout, isShared: true}
 	if owned.isOverflow {
 		pending, encode = make(chan *pendingPack), w.encodeOverflow
 		scope.timeout, scope.isShared = overflowTimeout, false

@@ -152,7 +152,7 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 	}
 }
 
-// hasTaken implements [claimScope.hasTaken].
+// hasTaken implements [dedupclient.Scope.HasRecord].
 func (r *reader) hasTaken(location dedupclient.Location) bool {
 	return slices.ContainsFunc(r.cursors, func(c *cursor) bool {
 		_, isUnreadable := slices.BinarySearch(c.unreadableOffsets, location.Offset)

@@ -20,7 +20,7 @@ func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer)
 		return nil, err
 	}
 	location := dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}
-	winners, err := w.claimQuarantined(ctx, claimScope{isLate: queued.IsLate, isExclusive: queued.IsExclusive},
+	winners, err := w.claimQuarantined(ctx, claimScope{isLate: queued.IsLate, Scope: dedupclient.Scope{IsExclusive: queued.IsExclusive}},
 		[]record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}})
 	if err != nil || len(winners) == 0 {
 		return nil, err
@@ -61,9 +61,9 @@ func (w *writer) claimBatch(ctx context.Context, request *payload.RecordBatch) (
 }
 
 // claimQuarantined takes records through the claims and lookups of a cycle, and returns those that are not dropped. It uses only
-// isLate and isExclusive of scope.
+// isLate and IsExclusive of scope.
 func (w *writer) claimQuarantined(ctx context.Context, scope claimScope, records []record) ([]record, error) {
-	scope.hasTaken, scope.timeout, scope.duplicates = func(dedupclient.Location) bool { return false }, maxLookupDuration, duplicateCounts{}
+	scope.timeout, scope.duplicates = maxLookupDuration, duplicateCounts{}
 	winners, err := w.selectWinners(ctx, &scope, records)
 	if err == nil {
 		winners, err = w.dropStoredCopies(ctx, &scope, winners)

@@ -51,7 +51,7 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 	for index := range records {
 		records[index].isPastWindow = scope.isLate && horizon.ExpiryRevision > 0 && records[index].ReceiptTime < horizon.ExpiredUntil.UnixNano()
 	}
-	lookups := planLookups(records, horizon, scope.isLate || scope.isExclusive)
+	lookups := planLookups(records, horizon, scope.isLate || scope.IsExclusive)
 	waitContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
 	for _, l := range lookups {

@@ -5,9 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"maps"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
@@ -29,34 +26,14 @@ var errClaimDeferred = errors.New(packmeta.ReasonClaimDeferred)
 
 // claimScope is the situation in which records are claimed: one cycle of a pipeline, or a replay of quarantined records.
 type claimScope struct {
-	// hasTaken reports whether the pipeline holds the intact record at a location, and commits it no later than this cycle.
-	hasTaken func(dedupclient.Location) bool
+	dedupclient.Scope
 	timeout  time.Duration
 	isShared bool
-	// isLate and isExclusive are those of a [payload.QueuedPointer].
-	isLate, isExclusive bool
+	// isLate is that of a [payload.QueuedPointer].
+	isLate bool
 	// duplicates counts the copies that are dropped.
 	duplicates duplicateCounts
 }
-
-// verdict is what a claim means for the copy that made it.
-//
-// Invariant: a copy is dropped only for a winner whose bytes are in the queue or in a committed pack. The payload of a pointer is
-// neither, and can be lost after its claim.
-type verdict uint8
-
-const (
-	verdictWon verdict = iota
-	verdictLost
-	// verdictUnknown defers the copy. The winner is in an unavailable partition, or no catalog has said what became of it.
-	verdictUnknown
-	// verdictPointerUncommitted defers the copy, unless it is the same payload.
-	verdictPointerUncommitted
-	// verdictPointerUnreadable defers the copy to an exclusive replay, in which it is verdictWon.
-	verdictPointerUnreadable
-)
-
-func (v verdict) isDeferred() bool { return v >= verdictUnknown }
 
 // newClaim returns the claim of r for a request ID or an event key.
 func (r *record) newClaim(id [16]byte) dedupclient.Claim {
@@ -93,10 +70,11 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 	if err := failpoint.Hit("writer/before-claim"); err != nil {
 		return nil, err
 	}
-	locations, verdicts, err := w.makeClaims(ctx, scope, append(claims, attemptClaims...))
+	outcome, err := w.resolveClaims(ctx, scope, append(claims, attemptClaims...))
 	if err != nil {
 		return nil, err
 	}
+	locations, verdicts := outcome.Winners, outcome.Verdicts
 	traceClaims(records, locations)
 	attemptWinners, winners, view := locations[len(claims):], records[:0], w.Views.GetView()
 	for _, r := range records {
@@ -104,17 +82,17 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 			winners = append(winners, r)
 			continue
 		}
-		outcome := verdicts[0]
+		verdict := verdicts[0]
 		if r.isPointer {
-			if outcome == verdictPointerUncommitted && attemptWinners[0] == locations[0] {
-				outcome = verdictLost
+			if verdict == dedupclient.VerdictPointerUncommitted && attemptWinners[0] == locations[0] {
+				verdict = dedupclient.VerdictLost
 			}
 			attemptWinners = attemptWinners[1:]
 		}
-		if locations, verdicts = locations[1:], verdicts[1:]; outcome.isDeferred() {
-			r.deferClaim(outcome)
+		if locations, verdicts = locations[1:], verdicts[1:]; verdict.IsDeferred() {
+			r.deferClaim(verdict)
 		}
-		if outcome == verdictLost {
+		if verdict == dedupclient.VerdictLost {
 			scope.duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
 		} else if !view.IsTenantDeleted(r.Tenant) {
 			winners = append(winners, r)
@@ -123,83 +101,33 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 	return winners, nil
 }
 
-func (r *record) deferClaim(cause verdict) {
-	r.err, r.needsExclusiveReplay = errClaimDeferred, cause == verdictPointerUnreadable
+func (r *record) deferClaim(cause dedupclient.Verdict) {
+	r.err, r.needsExclusiveReplay = errClaimDeferred, cause == dedupclient.VerdictPointerUnreadable
 }
 
-// makeClaims returns the winner of each claim, without the pointer flag, and its verdict.
-func (w *writer) makeClaims(ctx context.Context, scope *claimScope, claims []dedupclient.Claim) ([]dedupclient.Location, []verdict, error) {
-	winners, err := w.Claimer.Claim(ctx, claims)
-	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
-		return nil, nil, err
+// resolveClaims logs claims, and decides them.
+func (w *writer) resolveClaims(ctx context.Context, scope *claimScope, claims []dedupclient.Claim) (dedupclient.Outcome, error) {
+	resolver := dedupclient.Resolver{Claimer: w.Claimer, Views: w.Views, Store: w.Partitions, Queue: w.Queue, Outages: w.outages}
+	resolver.ListUnreadable = func(ctx context.Context, partitions []uint32) (map[dedupclient.Location]bool, bool) {
+		ctx, cancel := context.WithTimeout(ctx, scope.timeout)
+		defer cancel()
+		return w.listUnreadablePointers(ctx, partitions)
 	}
-	verdicts, pointerVerdicts := make([]verdict, len(claims)), map[dedupclient.Location]verdict{}
-	var pointerIndexes []int
-	for index, flagged := range winners {
-		switch winners[index] = flagged.RemovePointerFlag(); {
-		case winners[index] == claims[index].Location.RemovePointerFlag():
-		case flagged == dedupclient.UnverifiedWinner:
-			verdicts[index] = verdictUnknown
-		case flagged.HasPointerFlag() && !scope.hasTaken(winners[index]):
-			pointerVerdicts[winners[index]], pointerIndexes = verdictLost, append(pointerIndexes, index)
-		default:
-			verdicts[index] = verdictLost
-		}
-	}
-	if len(pointerIndexes) == 0 {
-		return winners, verdicts, nil
-	}
-	if err := w.inspectPointers(ctx, scope, pointerVerdicts); err != nil {
-		return nil, nil, err
-	}
-	for _, index := range pointerIndexes {
-		verdicts[index] = pointerVerdicts[winners[index]]
-	}
-	return winners, verdicts, nil
+	outcome, err := resolver.Resolve(ctx, scope.Scope, claims)
+	return outcome, errors.Join(err, failpoint.Hit("writer/after-claim"))
 }
 
-// inspectPointers replaces the verdictLost of each winning pointer that is not known to be stored.
-func (w *writer) inspectPointers(ctx context.Context, scope *claimScope, verdicts map[dedupclient.Location]verdict) error {
-	committedOffsets := map[uint32]uint64{}
-	for pointer := range verdicts {
-		committedOffsets[pointer.Partition] = math.MaxUint64 // A deleted partition was committed to its end.
-	}
-	partitions := slices.Collect(maps.Keys(committedOffsets))
-	ranges, err := w.Partitions.ListClaimedRanges(ctx, partitions...)
-	if err != nil {
-		return err
-	}
-	for _, r := range ranges {
-		committedOffsets[r.Partition] = r.Committed.Offset
-	}
-	var committed []dedupclient.Location
-	for pointer := range verdicts {
-		if pointer.Offset >= committedOffsets[pointer.Partition] {
-			verdicts[pointer] = verdictPointerUncommitted
-		} else {
-			committed = append(committed, pointer)
-		}
-	}
-	if len(committed) == 0 {
-		return nil
-	}
-	// The catalog's snapshot follows those positions, so it has each committed pointer that is quarantined.
-	ctx, cancel := context.WithTimeout(ctx, scope.timeout)
-	defer cancel()
+func (w *writer) listUnreadablePointers(ctx context.Context, partitions []uint32) (unreadable map[dedupclient.Location]bool, isListed bool) {
 	quarantined, err := w.Catalog.ListQuarantined(ctx, partitions)
 	if err != nil {
-		w.logger.Warn("deferring the copies of committed pointers", "pointer_count", len(committed), "error", err)
-		for _, pointer := range committed {
-			verdicts[pointer] = verdictUnknown
-		}
+		w.logger.Warn("deferring the copies of committed pointers", "partitions", partitions, "error", err)
+		return nil, false
 	}
+	unreadable = map[dedupclient.Location]bool{}
 	for _, r := range quarantined {
-		pointer := dedupclient.Location{Partition: r.Partition, Offset: r.QueueOffset}
-		if _, isWinner := verdicts[pointer]; isWinner && payload.IsUnreadableReason(r.Reason) {
-			if verdicts[pointer] = verdictPointerUnreadable; scope.isExclusive {
-				verdicts[pointer] = verdictWon
-			}
+		if payload.IsUnreadableReason(r.Reason) {
+			unreadable[dedupclient.Location{Partition: r.Partition, Offset: r.QueueOffset}] = true
 		}
 	}
-	return nil
+	return unreadable, true
 }

@@ -82,6 +82,7 @@ type writer struct {
 	metrics    *metrics
 	leases     *metastore.UploadLeases
 	duplicates *duplicateCounter
+	outages    *dedupclient.OutageTracker
 	// sharedEncoder belongs to the pipeline of the shared partitions.
 	sharedEncoder    *packEncoder
 	overflowEncoders *encoderPool
@@ -96,14 +97,11 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	dependencies.Queue = payload.NewResolver(n, dependencies.Queue, dependencies.Objects, dependencies.Views, config.FlushInterval, int64(config.PayloadCacheMiB)<<20)
-	dependencies.Claimer = dedupclient.CheckedClaimer{
-		Claimer: dependencies.Claimer, Views: dependencies.Views, Store: dependencies.Partitions, Queue: dependencies.Queue, Outages: &dedupclient.OutageTracker{},
-	}
 	w := &writer{
 		Config: config, Dependencies: dependencies, name: n.Name, logger: n.Logger, metrics: newMetrics(n.Metrics),
 		leases: dependencies.Entries.NewUploadLeases(commitContext), duplicates: newDuplicateCounter(n.Mux, dependencies.Views),
 		sharedEncoder: newPackEncoder(config.CompressPacks), overflowEncoders: newEncoderPool(config.CompressPacks),
-		finder: lookup.NewFinder(dependencies.Catalog, dependencies.Objects, n.Logger),
+		finder: lookup.NewFinder(dependencies.Catalog, dependencies.Objects, n.Logger), outages: &dedupclient.OutageTracker{},
 	}
 	payload.ClaimRecord.Handle(n.Mux, w.claimRecord)
 	payload.ClaimBatch.Handle(n.Mux, w.claimBatch)

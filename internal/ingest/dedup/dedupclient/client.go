@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -42,8 +43,8 @@ func NewLookupClient(client *rpc.Client, views clusterview.ViewSource, store met
 	return &Client{rpc: client, views: views, store: store, procedure: LookupProcedure}
 }
 
-// findOldestClaims logs claims, and returns the location in the oldest claim of each one's request.
-func (c *Client) findOldestClaims(ctx context.Context, claims []Claim) ([]Location, error) {
+// Claim logs claims, and returns the location in the oldest claim of each one's request. That copy may be lost: see [Resolver].
+func (c *Client) Claim(ctx context.Context, claims []Claim) ([]Location, error) {
 	view := c.views.GetView()
 	shardCount := CountShards(view)
 	if shardCount == 0 {
@@ -107,29 +108,15 @@ func (c *Client) callReplicas(ctx context.Context, replicas []clusterview.Node, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	type outcome struct {
-		response *ClaimResponse
-		err      error
-	}
-	outcomes := make(chan outcome, len(replicas))
-	var failures []error
-	for startedCount := 0; len(failures) < len(replicas); {
-		if startedCount < len(replicas) {
-			url := replicas[startedCount].URL
-			startedCount++
-			go func() {
-				response, err := c.procedure.Call(ctx, c.rpc, url, request)
-				outcomes <- outcome{response, err}
-			}()
+	response, index, failures := retry.CallHedged(ctx, replicas, hedgeDelay, func(ctx context.Context, replica clusterview.Node) (*ClaimResponse, error) {
+		response, err := c.procedure.Call(ctx, c.rpc, replica.URL, request)
+		if err == nil && len(response.Winners) != len(request.Claims) {
+			return nil, fmt.Errorf("%s has returned %d bytes of winners: expected %d", replica.Name, len(response.Winners), len(request.Claims))
 		}
-		select {
-		case <-time.After(hedgeDelay):
-		case result := <-outcomes:
-			if result.err == nil && len(result.response.Winners) == len(request.Claims) {
-				return result.response, nil
-			}
-			failures = append(failures, result.err)
-		}
+		return response, err
+	})
+	if index < 0 {
+		return nil, fmt.Errorf("all %d replicas failed: %w", len(replicas), errors.Join(failures...))
 	}
-	return nil, fmt.Errorf("all %d replicas failed: %w", len(replicas), errors.Join(failures...))
+	return response, nil
 }

@@ -3,7 +3,6 @@ package dedupclient
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -18,10 +17,6 @@ const (
 	// outageCheckTimeout limits each further check of a partition that has an outage.
 	outageCheckTimeout = 200 * time.Millisecond
 )
-
-// UnverifiedWinner replaces an uncommitted winner in an unavailable partition. That winner may be lost, so the copy must be neither
-// dropped nor made visible until a later claim has another result.
-var UnverifiedWinner = Location{Partition: math.MaxUint32}
 
 // OutageTracker records since when the checks of each data partition have failed. It is safe for concurrent use.
 type OutageTracker struct {

@@ -2,9 +2,10 @@ package catalogclient
 
 import (
 	"context"
-	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -37,31 +38,16 @@ func (c *Client) ListQuarantined(ctx context.Context, partitions []uint32) ([]pa
 func callAnyCatalog[Request, Element any](ctx context.Context, c *Client, procedure rpc.Procedure[Request, []Element], request *Request) ([]Element, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	type outcome struct {
-		catalog  string
-		response *[]Element
-		err      error
-	}
 	catalogs := c.rankCatalogs()
-	outcomes, err := make(chan outcome, len(catalogs)), error(errNoCatalog)
-	for remaining, failureCount := catalogs, 0; failureCount < len(catalogs); {
-		if len(remaining) > 0 {
-			target := remaining[0]
-			remaining = remaining[1:]
-			go func() {
-				response, err := procedure.Call(ctx, c.rpc, target.URL, request)
-				outcomes <- outcome{target.Name, response, err}
-			}()
-		}
-		select {
-		case <-time.After(hedgeDelay):
-		case result := <-outcomes:
-			if err = result.err; err == nil {
-				c.preferred.Store(result.catalog)
-				return *result.response, nil
-			}
-			failureCount++
-		}
+	if len(catalogs) == 0 {
+		return nil, errNoCatalog
 	}
-	return nil, err
+	response, index, failures := retry.CallHedged(ctx, catalogs, hedgeDelay, func(ctx context.Context, target clusterview.Node) (*[]Element, error) {
+		return procedure.Call(ctx, c.rpc, target.URL, request)
+	})
+	if index < 0 {
+		return nil, failures[len(failures)-1]
+	}
+	c.preferred.Store(catalogs[index].Name)
+	return *response, nil
 }
