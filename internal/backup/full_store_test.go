@@ -1,15 +1,19 @@
 package backup
 
 import (
+	"context"
+	"io"
 	"maps"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 func TestFullStoreGivesUpOnlyTheBackupsThatKeepItFull(t *testing.T) {
@@ -31,4 +35,58 @@ func TestFullStoreGivesUpOnlyTheBackupsThatKeepItFull(t *testing.T) {
 	records[0].Objects = append(records[0].Objects, packmeta.ReplacedObject{Object: "deleted", AddedRevision: 13, Size: 1000})
 	records = records[:1]
 	require.Equal(t, []string{"old"}, selectNames(old, fresh), "a record that a backup keeps also lists objects that are long deleted")
+}
+
+// refuseUploads makes the bucket act like one at its quota, until the result is called.
+func (l testLog) refuseUploads() (accept func()) {
+	for _, backend := range l.backends {
+		backend.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if operation == objstoretest.Put {
+				return refuseRequest(ctx, operation, name)
+			}
+			return nil
+		})
+	}
+	return func() {
+		for _, backend := range l.backends {
+			backend.SetHook(nil)
+		}
+	}
+}
+
+func TestFullStoreKeepsTheLastReadableBackup(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	l.BackupCount = 3
+	older, newest := l.getOnlyBackupName(), l.createManualBackup()
+	require.NoError(t, l.Store.Delete(ctx, formatPartName(newest, 0)))
+	pruneOlder := func() error {
+		log, err := l.Metastore.Recovery.ReadLogStatus(ctx)
+		require.NoError(t, err)
+		backups, err := l.Metastore.Recovery.ListBackups(ctx)
+		require.NoError(t, err)
+		return l.takeAndPrune(ctx, l.leadership, log, backups, map[string]bool{older: true})
+	}
+	accept := l.refuseUploads()
+	require.Error(t, pruneOlder())
+	require.NoError(t, Download(ctx, l.Store, older, io.Discard))
+
+	accept()
+	require.NoError(t, pruneOlder())
+	require.Error(t, Download(ctx, l.Store, older, io.Discard))
+}
+
+func TestLoggedRevisionIsSyncedWithoutAnUploadUnlessTheStoreIsReplaced(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	logged := l.putTenant("logged")
+	require.NoError(t, l.flush(ctx))
+	unlogged, accept := l.putTenant("unlogged"), l.refuseUploads()
+	require.Error(t, l.flush(ctx))
+	require.NoError(t, l.SyncRevision(ctx, logged))
+	require.Error(t, l.SyncRevision(ctx, unlogged))
+
+	accept()
+	require.NoError(t, history{storageID: l.storageID, restoreGeneration: 1, logID: "NEXT"}.fenceEarlierHistories(ctx, l.Store))
+	require.ErrorIs(t, l.SyncRevision(ctx, logged), metaapi.ErrRolledBack)
 }

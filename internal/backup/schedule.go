@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
@@ -63,9 +64,15 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 	if err != nil {
 		return err
 	}
-	isDue := true
+	return s.takeAndPrune(ctx, leadership, log, backups, spaceHolders)
+}
+
+// takeAndPrune prunes spaceHolders only if the newest backup can be read, or a new one has replaced it.
+func (s *Service) takeAndPrune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, backups []recovery.Backup, spaceHolders map[string]bool) (err error) {
+	isDue, isReadable := true, false
 	if b, isFound := findBaseBackup(backups, log.LogState); isFound {
-		isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || spaceHolders[b.Name] || s.hasLostCopies(ctx, b, log.LogState)
+		isReadable = len(spaceHolders) == 0 || Download(ctx, s.Store, b.Name, io.Discard) == nil
+		isDue = !isReadable || clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || spaceHolders[b.Name] || s.hasLostCopies(ctx, b, log.LogState)
 	}
 	var failedName string
 	if isDue {
@@ -79,7 +86,9 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 			s.Logger.Info("metastore backup is complete", "backup", name)
 		}
 	}
-	s.isBackupFailing.Store(err != nil)
+	if s.isBackupFailing.Store(err != nil); err != nil && !isReadable {
+		spaceHolders = nil
+	}
 	return errors.Join(err, s.prune(ctx, leadership, log, failedName, spaceHolders))
 }
 
