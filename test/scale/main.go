@@ -23,6 +23,7 @@ type commands struct {
 	LoadIDs     loadIDsCommand     `cmd:"" name:"load-ids" help:"Add files with distinct IDs to a tenant's logs. No catalog may be running."`
 	LookUpIDs   lookUpIDsCommand   `cmd:"" name:"look-up-ids" help:"Time searches for the IDs of load-ids, and for absent ones."`
 	LoadClaims  loadClaimsCommand  `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`
+	LoadCommits loadCommitsCommand `cmd:"" help:"Time the calls that writers make to an otherwise unused metastore."`
 	Merge       mergeCommand       `cmd:"" help:"Print one report for all drivers of a run."`
 	Plot        plotCommand        `cmd:"" help:"Plot a run as SVG."`
 }
