@@ -47,18 +47,31 @@ Three other ways for one tenant to keep another's bytes came from reading the co
 
 Query workers write no cache to disk. The payload objects, and the backups and change log, were already deleted in time.
 
-## Dashboards in the metastore: open
+## Documents in the metastore
 
 etcd's own log keeps every write. It starts a file after 64 MB, and removes one only after a later snapshot and beyond the newest five, which on a quiet cluster
-takes indefinitely long. Free pages of its database can keep values too, and a backup copies those. `TestKnownBugDeletedDashboardStaysOnMetastoreDisks` found the text
-in each member's log, and not in the backups. None of these was built:
+takes indefinitely long. Free pages of its database can keep values too, and a backup copies those. A test found a deleted tenant's dashboard
+in each member's log, and not in the backups. These options were rejected:
 
 | option | objection |
 |---|---|
 | Write filler until the log has rotated, and defragment | etcd 3.7 has no call that starts a log file, and `ForceSnapshot` is not synchronized. The filler stays in Raft's memory, and a defragmentation blocks a member |
 | Overwrite old entries in place, with the same checksum | A torn write corrupts the log of every member at once |
-| Encrypt dashboards with a key per tenant | The key would be in the same log |
+| Encrypt dashboards with a key per tenant in the metastore | The key would be in the same log |
 | Store dashboards in the bucket | It would work. Gateways have no credentials for it, and dashboards would be missing in its outages |
 | Each member rejoins from a peer with an empty disk | It receives the leader's log or a copy of its database file, and either can have the text. A sole member has no peer, and each deletion would leave two copies for a while |
 | Each member stops etcd, writes a new log from its applied index, and compacts its database | It should work. Each deletion would restart every member, with an election and a comparison of all keys, and a restart beside a dead member is an outage. It needs a stored deletion marker, a lock among members, and an atomic exchange of directories |
 | Smaller log files (`wal.SegmentSizeBytes`), of which etcd keeps one | A quiet cluster still has no time limit, and the free pages remain |
+| Keep only the bodies in the bucket | Alert states change every few seconds, so each would be an upload, an entry and a garbage record |
+| One object with all tenants' keys | Each new tenant would rewrite it, and its loss would take every tenant's documents |
+
+Built: a key per tenant that exists only in the bucket. The first objection above had assumed that a key must live in the metastore. The key is a pack
+with an entry, so repair, scrubbing, backups and garbage collection needed no change, and a restore that brings a tenant back finds its key.
+
+- Gateways have no credentials for the bucket, so catalogs serve the keys. They load all of them in the background, which keeps documents readable
+  when a gateway restarts during an outage of the bucket. Only a tenant's first save needs the bucket and a controller.
+- A restore can lose a key's entry while gateways still cache the key. They would then write documents that nobody could read after a restart. So the
+  transaction that writes a document compares the entry.
+- A watcher that cannot get a key fails and starts again. Skipping the tenant would isolate it better, but an absent rule resolves its alerts.
+- IDs are part of the metastore's keys, and are not erased. The web UI made them from titles, and now makes random ones. Hashing them would have needed a
+  migration of every stored dashboard.

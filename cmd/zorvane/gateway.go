@@ -51,6 +51,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		appends := freshness.NewAppendLog(m.queue, m.views)
 		freshness.ListAppendedTenants.Handle(m.Mux, appends.ListTenants)
 		backups := backup.Client{RPC: m.RPC, Views: m.views}
+		catalogs := catalogclient.NewClient(m.RPC, m.views.GetView)
+		m.metastore.UseDocumentKeys(catalogs)
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
 			Metastore:     m.metastore,
 			Views:         m.views,
@@ -58,7 +60,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			SyncChangeLog: backups.Sync,
 			Queue:         appends,
 			Objects:       store,
-			Catalog:       catalogclient.NewClient(m.RPC, m.views.GetView),
+			Catalog:       catalogs,
 			Queries:       queryclient.NewClient(m.RPC, m.views.GetView),
 		})
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/documentkeys"
 	"github.com/zorvane/zorvane/internal/controller/erasure"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
@@ -55,6 +56,7 @@ type Entries interface {
 	metering.Entries
 	indexing.Entries
 	erasure.Entries
+	documentkeys.Entries
 	GetCounts() catalogclient.Counts
 }
 
@@ -115,6 +117,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	catalogclient.LostIndexProcedure.Handle(n.Mux, c.serveLostIndex)
 	catalogclient.ResolveWithheld.Handle(n.Mux, c.serveWithheldDecision)
 	catalogclient.UpdateUsageProcedure.Handle(n.Mux, c.serveUsageUpdate)
+	catalogclient.CreateDocumentKeyProcedure.Handle(n.Mux, c.serveKeyCreation)
 	catalogclient.CreateDeletionProcedure.Handle(n.Mux, c.serveDeletion)
 	catalogclient.GetHealth.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*catalogclient.Health, error) {
 		if t := c.current.Load(); t != nil {

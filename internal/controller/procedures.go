@@ -9,6 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // DropDuplicatePointers calls [quarantine.Manager.DropDuplicatePointers] in the current term.
@@ -37,6 +38,15 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 		return nil, metaapi.ErrNotController
 	}
 	return t.quarantine.ResolveWithheld(ctx, decision)
+}
+
+// serveKeyCreation serves [catalogclient.CreateDocumentKeyProcedure].
+func (c *Controller) serveKeyCreation(ctx context.Context, owner *tenant.Ref) (*struct{}, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metaapi.ErrNotController
+	}
+	return &struct{}{}, t.keys.CreateKey(ctx, *owner)
 }
 
 // serveDeletion serves [catalogclient.CreateDeletionProcedure].

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/clustertime"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/documentkeys"
 	"github.com/zorvane/zorvane/internal/controller/erasure"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/indexing"
@@ -65,6 +66,7 @@ type term struct {
 	indexes    *indexing.Manager
 	usage      *metering.Recorder
 	erasure    *erasure.Manager
+	keys       *documentkeys.Manager
 }
 
 func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Leadership) *term {
@@ -128,6 +130,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		GetStorageID: func(ctx context.Context) (string, error) { return metastore.EnsureStorageID(ctx, store) },
 		Metrics:      c.metrics.indexing, Logger: c.Logger,
 	})
+	t.keys = &documentkeys.Manager{Entries: c.Entries, Views: c.Views, Objects: c.Objects, Swapper: swapper, AcquireName: rewriter.AcquireName}
 	t.erasure = erasure.NewManager(erasure.Dependencies{
 		Store: store, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc, Swapper: swapper, Rewriter: rewriter,
 		Repack: t.dispatcher.Repack, FindOldestOrphanLease: t.reconciler.FindOldestOrphanLease,
@@ -168,6 +171,7 @@ func (t *term) run() {
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.quarantine.ReplayRecords)
 	repeat("quarantine", t.SweepInterval, 1, t.quarantine.SweepPacks)
 	repeat("deferred claims", t.SweepInterval, 0, t.quarantine.ReplayDeferredClaims)
+	repeat("document keys", t.SweepInterval, idleRatio, t.keys.DeleteUnusedKeys)
 	repeat("erasure", t.SweepInterval, 1, t.erasure.AdvanceDeletions)
 	if t.SealDelay > 0 {
 		repeat("sealing", 4*t.SweepInterval, 1, t.sealer.SealEntries) // A migration takes at most half of the time.

@@ -51,7 +51,7 @@ func (r *Report) countEntry(entry listedEntry) {
 		r.UsageObjectCount++
 		return
 	}
-	if entry.Tier == packmeta.TierDeletion {
+	if entry.Tier > packmeta.TierUsage {
 		return
 	}
 	r.EntryCount++

@@ -3,8 +3,11 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,9 +15,9 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
-	"github.com/zorvane/zorvane/test/knownbugs"
 	"github.com/zorvane/zorvane/test/storedfiles"
 )
 
@@ -50,19 +53,44 @@ func TestDeletedTenantsEventsLeaveEveryDiskBesideALongQueryTimeout(t *testing.T)
 	waitForLogCount(t, other, api.ReadOptions{NoCache: true, NoReadCache: true}, "1")
 }
 
-// The control deletes a tenant without a dashboard.
-func TestKnownBugDeletedDashboardStaysOnMetastoreDisks(t *testing.T) {
+// listKeyObjects returns the contents of the stored objects that have the size of a key.
+func listKeyObjects(t *testing.T, cluster *devclustertest.Cluster) (keys []string) {
+	require.NoError(t, filepath.WalkDir(cluster.GetNode("object-store-0").DataDir, func(path string, _ fs.DirEntry, _ error) error {
+		if contents, _ := os.ReadFile(path); len(contents) == packmeta.DocumentKeyBytes && strings.Contains(path, packmeta.PackObjectPrefix) {
+			keys = append(keys, string(contents))
+		}
+		return nil
+	}))
+	return keys
+}
+
+func TestDeletedTenantsDocumentsAndTheirKeyLeaveEveryDisk(t *testing.T) {
+	t.Parallel()
 	cluster, marker := startErasureCluster(t), rand.Text()
 	owner := cluster.Admin.WithToken(cluster.CreateTenant("deleted", nil))
-	if !knownbugs.IsControl() {
-		require.NoError(t, owner.PutDashboard(t.Context(), api.Dashboard{ID: "overview", Title: marker}))
-	}
+	require.NoError(t, owner.PutDashboard(t.Context(), api.Dashboard{ID: "overview", Title: marker}))
+	require.Empty(t, storedfiles.ListFilesWithText(cluster.Directory, marker))
+	keys := listKeyObjects(t, cluster)
+	require.Len(t, keys, 1)
+	other := cluster.Admin.WithToken(cluster.CreateTenant("other", nil))
+	require.NoError(t, other.PutDashboard(t.Context(), api.Dashboard{ID: "overview", Title: "kept"}))
+
 	_, err := cluster.Admin.DeleteTenant(t.Context(), "deleted")
 	require.NoError(t, err)
-	var paths []string
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		paths = storedfiles.ListFilesWithText(cluster.Directory, marker)
-		assert.False(collect, slices.ContainsFunc(paths, func(path string) bool { return !strings.Contains(path, "metastore-") }), "the backups have it: %v", paths)
+		assert.Empty(collect, storedfiles.ListFilesWithText(cluster.Directory, keys[0]))
 	}, devclustertest.Timeout, 5*pollInterval)
-	knownbugs.ReportResult(t, len(paths) > 0, "after the backups were pruned, these files have the dashboard: %v", paths)
+
+	// Restarted gateways have no key. The catalogs serve it from memory while the bucket does not answer.
+	cluster.SignalNode("object-store-0", syscall.SIGSTOP)
+	defer cluster.SignalNode("object-store-0", syscall.SIGCONT)
+	for _, gateway := range cluster.ListNodes("gateway") {
+		cluster.SignalNode(gateway.Name, syscall.SIGKILL)
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		dashboard, err := other.GetDashboard(t.Context(), "overview")
+		require.NoError(collect, err)
+		assert.Equal(collect, "kept", dashboard.Title)
+	}, devclustertest.Timeout, pollInterval)
+	require.NoError(t, other.PutDashboard(t.Context(), api.Dashboard{ID: "overview", Title: "changed"}))
 }

@@ -53,6 +53,8 @@ type Replica struct {
 	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
 	loaded       chan struct{}
 	hasStaleScan atomic.Bool
+	// documentSecrets has the contents of the objects of packmeta.TierKey, by object name.
+	documentSecrets sync.Map
 	// fetchHistories, once Serve has set it, returns the table histories of another catalog, or nil.
 	fetchHistories atomic.Pointer[func(ctx context.Context, minSnapshot int64) *catalogclient.TableHistories]
 	// CompleteSnapshot is the oldest snapshot that is known to have every event that was visible before a restore.
@@ -88,6 +90,7 @@ func (r *Replica) Run(ctx context.Context) {
 	group.Go(func() { r.serveReads(ctx) })
 	group.Go(func() { r.expireCommits(ctx) })
 	group.Go(func() { r.expireEpochs(ctx) })
+	group.Go(func() { r.keepDocumentKeys(ctx) })
 	for ctx.Err() == nil {
 		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
 			r.logger.Warn("entry watch ended; scanning again", "error", err)

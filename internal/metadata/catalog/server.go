@@ -70,6 +70,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
 	catalogclient.QuarantinedProcedure.Handle(n.Mux, s.serveQuarantined)
 	catalogclient.UsageProcedure.Handle(n.Mux, s.serveUsage)
+	catalogclient.ReadDocumentKeyProcedure.Handle(n.Mux, s.serveDocumentKey)
 	catalogclient.PinProcedure.Handle(n.Mux, func(_ context.Context, pin *catalogclient.Pin) (*struct{}, error) {
 		replica.PinCommits(*pin)
 		return &struct{}{}, nil

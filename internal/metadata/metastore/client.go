@@ -73,6 +73,8 @@ type connection struct {
 	logger  *slog.Logger
 	// tenantWrites has one slot, in which a value in tenant space is written.
 	tenantWrites *fairqueue.Scheduler
+	// documentKeys is nil unless UseDocumentKeys has been called.
+	documentKeys *documentKeys
 }
 
 // Connect returns a client for a node. It does not wait for the metastore to be reachable.

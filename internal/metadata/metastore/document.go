@@ -2,11 +2,11 @@ package metastore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"path"
 	"regexp"
 	"strings"
 
@@ -15,7 +15,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
-	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -31,24 +30,23 @@ type Document struct {
 // GetEntityTag returns the HTTP entity tag of the definition.
 func (d Document) GetEntityTag() string { return fmt.Sprintf(`"%.16x"`, sha256.Sum256(d.Definition)) }
 
-// decodeDocument returns a nil definition if stored is nil.
-func decodeDocument(stored *mvccpb.KeyValue) (Document, error) {
-	if stored == nil {
-		return Document{}, nil
-	}
-	definition, err := schema.DecodeBytes(stored)
-	return Document{ID: path.Base(string(stored.Key)), Definition: definition}, err
-}
-
 func (k DocumentKind) validateDocument(id string, definition json.RawMessage) error {
 	code := "invalid_" + k.name
 	switch {
 	case !documentIDPattern.MatchString(id):
 		return apierror.New(apierror.Invalid, code, "%s ID %.100q does not match %s", k.formatName(), id, documentIDPattern)
 	case len(definition) > k.MaxBytes:
-		return apierror.New(apierror.Invalid, code, "%s has %d bytes: the limit is %d", k.formatName(), len(definition), k.MaxBytes)
+		return k.CheckSize(definition)
 	case !json.Valid(definition):
 		return apierror.New(apierror.Invalid, code, "%s %q is not valid JSON", k.formatName(), id)
+	}
+	return nil
+}
+
+// CheckSize returns an error if definition exceeds MaxBytes.
+func (k DocumentKind) CheckSize(definition []byte) error {
+	if len(definition) > k.MaxBytes {
+		return apierror.New(apierror.Invalid, "invalid_"+k.name, "%s has %d bytes: the limit is %d", k.formatName(), len(definition), k.MaxBytes)
 	}
 	return nil
 }
@@ -81,11 +79,7 @@ func (c DocumentStore) PutDocument(ctx context.Context, kind DocumentKind, owner
 // does not exist. update can be called several times, and must then recognize its own earlier result.
 func (c DocumentStore) UpdateDocument(ctx context.Context, kind DocumentKind, owner tenant.Ref, id string, update func(stored json.RawMessage) (json.RawMessage, error)) error {
 	return c.updateDocuments(ctx, kind, owner, []string{id}, nil, func(_ string, stored *mvccpb.KeyValue) (json.RawMessage, error) {
-		document, err := decodeDocument(stored)
-		if err != nil {
-			return nil, err
-		}
-		return update(document.Definition)
+		return update(stored.GetValue())
 	})
 }
 
@@ -93,12 +87,11 @@ func (c DocumentStore) UpdateDocument(ctx context.Context, kind DocumentKind, ow
 func (c DocumentStore) DeleteDocument(ctx context.Context, kind DocumentKind, owner tenant.Ref, id string, checkStored func(json.RawMessage) error) error {
 	var createRevision int64
 	err := c.updateDocuments(ctx, kind, owner, []string{id}, nil, func(_ string, stored *mvccpb.KeyValue) (json.RawMessage, error) {
-		document, err := decodeDocument(stored)
 		if stored == nil || createRevision != 0 && stored.CreateRevision != createRevision {
-			return document.Definition, err // An earlier attempt was applied, and the key may have been created again since.
+			return stored.GetValue(), nil // An earlier attempt was applied, and the key may have been created again since.
 		}
 		if createRevision = stored.CreateRevision; checkStored != nil {
-			return nil, checkStored(document.Definition)
+			return nil, checkStored(stored.Value)
 		}
 		return nil, nil
 	})
@@ -114,7 +107,7 @@ func (c DocumentStore) GetDocument(ctx context.Context, kind DocumentKind, owner
 	if err != nil {
 		return Document{}, err
 	}
-	return kind.decodeFirstDocument(response, id)
+	return c.decodeFirstDocument(ctx, kind, owner, id, response)
 }
 
 // GetDocumentStale is GetDocument from the local state of the member that answers first. It needs no quorum.
@@ -123,20 +116,24 @@ func (c DocumentStore) GetDocumentStale(ctx context.Context, kind DocumentKind, 
 	if err != nil {
 		return Document{}, err
 	}
-	return kind.decodeFirstDocument(response, id)
+	return c.decodeFirstDocument(ctx, kind, owner, id, response)
 }
 
-func (k DocumentKind) decodeFirstDocument(response *clientv3.GetResponse, id string) (Document, error) {
-	if len(response.Kvs) == 0 {
-		return Document{}, metaapi.NewNotFoundError(k.name, id)
+func (c DocumentStore) decodeFirstDocument(ctx context.Context, kind DocumentKind, owner tenant.Ref, id string, response *clientv3.GetResponse) (Document, error) {
+	documents, err := c.newDocumentCipher(owner).decodeAll(ctx, response.Kvs)
+	if err != nil || len(documents) == 0 {
+		return Document{}, cmp.Or[error](err, metaapi.NewNotFoundError(kind.name, id))
 	}
-	return decodeDocument(response.Kvs[0])
+	return documents[0], nil
 }
 
 // ListDocuments reads owner's documents of one kind, ordered by ID.
 func (c DocumentStore) ListDocuments(ctx context.Context, kind DocumentKind, owner tenant.Ref) ([]Document, error) {
-	documents, _, err := etcdclient.ListValues(ctx, c.etcd, kind.formatPrefix(owner), decodeDocument)
-	return documents, err
+	results, _, err := etcdclient.ListValues(ctx, c.etcd, kind.formatPrefix(owner), func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
+	if err != nil {
+		return nil, err
+	}
+	return c.newDocumentCipher(owner).decodeAll(ctx, results)
 }
 
 // ListDocumentsStale is ListDocuments from the local state of the member that answers first. It needs no quorum.
@@ -145,5 +142,5 @@ func (c DocumentStore) ListDocumentsStale(ctx context.Context, kind DocumentKind
 	if err != nil {
 		return nil, err
 	}
-	return schema.DecodeAll(response.Kvs, decodeDocument)
+	return c.newDocumentCipher(owner).decodeAll(ctx, response.Kvs)
 }

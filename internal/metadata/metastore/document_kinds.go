@@ -16,6 +16,8 @@ type DocumentKind struct {
 	name, pluralName  string
 	prefix            string
 	minClusterVersion int
+	// featureName, if set, says what needs minClusterVersion, in place of pluralName.
+	featureName string
 }
 
 // The kinds of documents. Each must be in documentKinds and in docs/formats/metadata.md.
@@ -23,11 +25,12 @@ var (
 	DashboardKind  = DocumentKind{MaxBytes: 64 << 10, MaxCount: 200, name: "dashboard", pluralName: "dashboards", prefix: schema.DashboardPrefix}
 	AlertKind      = newDocumentKind("alert", "alerts", 16<<10, 1000)
 	AlertStateKind = newDocumentKind("alert_state", "alert_states", 256<<10, 2000)
+	SearchKind     = newDocumentKind("search", "searches", 16<<10, 500)
 	SilenceKind    = newDocumentKind("silence", "silences", 4<<10, 500)
 )
 
 // documentKinds are counted in a tenant's account, and deleted with the tenant.
-var documentKinds = []DocumentKind{DashboardKind, AlertKind, AlertStateKind, SilenceKind}
+var documentKinds = []DocumentKind{DashboardKind, AlertKind, AlertStateKind, SilenceKind, SearchKind}
 
 // newDocumentKind returns a kind that is written from cluster version 3 on.
 func newDocumentKind(name, pluralName string, maxBytes, maxCount int) DocumentKind {
@@ -35,6 +38,12 @@ func newDocumentKind(name, pluralName string, maxBytes, maxCount int) DocumentKi
 		MaxBytes: maxBytes, MaxCount: maxCount, name: name, pluralName: pluralName,
 		prefix: schema.DocumentPrefix + name + "/", minClusterVersion: release.ClusterVersion3,
 	}
+}
+
+// RequireVersion3 returns the kind for a document with members that need cluster version 3.
+func (k DocumentKind) RequireVersion3(featureName string) DocumentKind {
+	k.minClusterVersion, k.featureName = release.ClusterVersion3, featureName
+	return k
 }
 
 // formatName returns the name for messages.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
 	"strconv"
@@ -190,10 +191,25 @@ type writeFence struct {
 
 // updateDocuments replaces the documents with ids in one transaction, within the limits of kind and the tenant's shares. update gets nil
 // for a document that does not exist, and returns nil to delete one. Deletions need no share, and work in a full store. fence may be nil.
-func (c *connection) updateDocuments(
-	ctx context.Context, kind DocumentKind, owner tenant.Ref, ids []string, fence *writeFence, update func(id string, stored *mvccpb.KeyValue) (json.RawMessage, error),
-) error {
-	prefix, keys := kind.formatPrefix(owner), []string{schema.ClusterVersionKey}
+func (c *connection) updateDocuments(ctx context.Context, kind DocumentKind, owner tenant.Ref, ids []string, fence *writeFence, update documentUpdate) error {
+	codec := c.newDocumentCipher(owner)
+	for loadCount := 0; ; loadCount++ {
+		if err := c.updateWithCipher(ctx, kind, codec, ids, fence, update); !errors.Is(err, errKeyNeeded) || loadCount == maxKeyLoads {
+			return err
+		}
+		if err := codec.loadOrCreateKey(ctx); err != nil { // No other tenant's write waits meanwhile.
+			return err
+		}
+	}
+}
+
+// documentUpdate returns the next definition of a document. stored has the current definition as its value, and is nil if there is none.
+type documentUpdate func(id string, stored *mvccpb.KeyValue) (json.RawMessage, error)
+
+// updateWithCipher is one attempt of updateDocuments. It returns errKeyNeeded unless codec has the key that it needs.
+func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, codec *documentCipher, ids []string, fence *writeFence, update documentUpdate) error {
+	owner := codec.owner
+	prefix, keys := kind.formatPrefix(owner), []string{schema.ClusterVersionKey, codec.getEntryKey()}
 	for _, id := range ids {
 		keys = append(keys, prefix+id)
 	}
@@ -204,12 +220,24 @@ func (c *connection) updateDocuments(
 		if fence != nil && change.current[fence.key].GetModRevision() != fence.revision {
 			return nil, metaapi.ErrFenced
 		}
+		version, err := schema.DecodeClusterVersion(change.current[schema.ClusterVersionKey])
+		if err != nil {
+			return nil, err
+		}
+		codec.isCurrent = change.current[codec.getEntryKey()] != nil
 		var addedCount int
 		var addedBytes, writtenBytes int64
 		for _, id := range ids {
 			stored := change.current[prefix+id]
-			definition, err := update(id, stored)
-			switch {
+			previous, err := codec.decodeWithKey(stored)
+			if err != nil {
+				return nil, err
+			}
+			var decoded *mvccpb.KeyValue
+			if previous.Definition != nil {
+				decoded = &mvccpb.KeyValue{Value: previous.Definition, CreateRevision: stored.CreateRevision}
+			}
+			switch definition, err := update(id, decoded); {
 			case err != nil:
 				return nil, err
 			case definition == nil && stored != nil:
@@ -218,9 +246,12 @@ func (c *connection) updateDocuments(
 				if err := cmp.Or(kind.validateDocument(id, definition), change.current.CheckSpace()); err != nil {
 					return nil, err
 				}
-				value := []byte(schema.EncodeBytes(definition))
-				if bytes.Equal(value, stored.GetValue()) {
+				if bytes.Equal(definition, previous.Definition) {
 					continue
+				}
+				value, err := codec.encode(prefix+id, definition, version)
+				if err != nil {
+					return nil, err
 				}
 				operations = append(operations, clientv3.OpPut(prefix+id, string(value)))
 				addedBytes, writtenBytes = addedBytes+measureValue(value)-measureValue(stored.GetValue()), writtenBytes+measureValue(value)
@@ -230,7 +261,7 @@ func (c *connection) updateDocuments(
 			}
 		}
 		if writtenBytes > 0 {
-			err = c.checkGrowth(ctx, kind, change, addedCount, addedBytes, writtenBytes)
+			err = c.checkGrowth(ctx, kind, change, version, addedCount, addedBytes, writtenBytes)
 		}
 		if err != nil || len(operations) == 0 {
 			return nil, err
@@ -240,14 +271,10 @@ func (c *connection) updateDocuments(
 }
 
 // checkGrowth returns an error unless the tenant of change may write writtenBytes that add addedCount documents and addedBytes.
-func (c *connection) checkGrowth(ctx context.Context, kind DocumentKind, change *tenantValueChange, addedCount int, addedBytes, writtenBytes int64) error {
-	version, err := schema.DecodeClusterVersion(change.current[schema.ClusterVersionKey])
-	if err != nil {
-		return err
-	}
+func (c *connection) checkGrowth(ctx context.Context, kind DocumentKind, change *tenantValueChange, version, addedCount int, addedBytes, writtenBytes int64) error {
 	if version < kind.minClusterVersion {
 		return apierror.New(apierror.Invalid, "cluster_version_too_low", "%s need cluster version %d, and the cluster has version %d: an operator must finish the upgrade",
-			kind.pluralName, kind.minClusterVersion, version)
+			cmp.Or(kind.featureName, kind.pluralName), kind.minClusterVersion, version)
 	}
 	if addedCount > 0 {
 		existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(change.owner.Ref()), clientv3.WithPrefix(), clientv3.WithCountOnly())

@@ -35,17 +35,19 @@ const (
 	TierUsage
 	// TierDeletion holds no events, but the predicate of a request to delete some. See [Deletion].
 	TierDeletion
+	// TierKey holds no events, but the key that encrypts one tenant's documents. See [DocumentKey].
+	TierKey
 )
 
 // TierCount is the number of tiers.
-const TierCount = 7
+const TierCount = 8
 
 // String returns the tier's name as used in metric labels.
 func (t Tier) String() string {
 	if t >= TierCount {
 		return fmt.Sprintf("tier(%d)", uint8(t))
 	}
-	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage", "deletion"}[t]
+	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage", "deletion", "key"}[t]
 }
 
 // Pack describes one immutable object: a concatenation of segments and quarantined records.

@@ -1,0 +1,162 @@
+package metastore
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"path"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
+)
+
+const (
+	// encryptedFormatVersion is the first byte of an encrypted document. docs/formats/metadata.md has the layout.
+	encryptedFormatVersion = 2
+	// keyCacheBytes holds the keys of about 100,000 tenants.
+	keyCacheBytes = 32 << 20
+	// maxKeyLoads bounds the times that one update loads a key. A catalog's first answer can be stale.
+	maxKeyLoads = 2
+)
+
+var errKeyNeeded = apierror.New(apierror.Unavailable, "document_key_unavailable", "the current key of the tenant's documents is not known")
+
+// DocumentKeySource provides the keys that encrypt tenants' documents.
+type DocumentKeySource interface {
+	// ReadDocumentKey returns the zero key only if owner certainly has none. With isStale, a newer key may have replaced the result.
+	ReadDocumentKey(ctx context.Context, owner tenant.Ref) (key packmeta.DocumentKey, isStale bool, err error)
+	CreateDocumentKey(ctx context.Context, owner tenant.Ref) error
+}
+
+// documentKeys caches the keys of a source, in memory only.
+type documentKeys struct {
+	source DocumentKeySource
+	cached *cache.Cache[struct{}, packmeta.DocumentKey]
+}
+
+// UseDocumentKeys encrypts the documents that the client writes from cluster version 3 on. A client that serves tenants calls it before its first use.
+func (c DocumentStore) UseDocumentKeys(source DocumentKeySource) {
+	c.documentKeys = &documentKeys{source: source, cached: cache.New[struct{}, packmeta.DocumentKey](keyCacheBytes)}
+}
+
+// documentCipher encodes and decodes the documents of one tenant during one call.
+type documentCipher struct {
+	// keys is nil without UseDocumentKeys.
+	keys  *documentKeys
+	owner tenant.Ref
+	key   packmeta.DocumentKey
+	// isCurrent means that key was the tenant's after the values to decode had been written.
+	isCurrent bool
+}
+
+func (c *connection) newDocumentCipher(owner tenant.Ref) *documentCipher {
+	d := &documentCipher{keys: c.documentKeys, owner: owner}
+	if d.keys != nil {
+		d.key, _ = d.keys.cached.Get(owner, struct{}{})
+	}
+	return d
+}
+
+// loadKey replaces the key with that of the source.
+func (d *documentCipher) loadKey(ctx context.Context) error {
+	if d.keys == nil {
+		return errKeyNeeded
+	}
+	key, isStale, err := d.keys.source.ReadDocumentKey(ctx, d.owner)
+	if err == nil {
+		d.key, d.isCurrent = key, !isStale
+		d.keys.cached.Put(d.owner, tenant.DefaultWeight, struct{}{}, key, int64(len(key.Object)+len(key.Secret)))
+	}
+	return err
+}
+
+// loadOrCreateKey is loadKey, but creates a key if the tenant has none.
+func (d *documentCipher) loadOrCreateKey(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
+	defer cancel()
+	if err := d.loadKey(ctx); err != nil || d.key.Object != "" {
+		return err
+	}
+	if err := d.keys.source.CreateDocumentKey(ctx, d.owner); err != nil {
+		return err
+	}
+	return d.loadKey(ctx)
+}
+
+// getEntryKey returns the metastore key of the key's entry. A restore can remove that entry while the key is cached.
+func (d *documentCipher) getEntryKey() string { return schema.EntryPrefix + d.key.Object }
+
+func (d *documentCipher) newAEAD() (cipher.AEAD, error) {
+	block, err := aes.NewCipher(d.key.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// encode returns the value of the metastore key storageKey, or errKeyNeeded. Release 0.2.0 cannot read an encrypted one.
+func (d *documentCipher) encode(storageKey string, definition []byte, clusterVersion int) ([]byte, error) {
+	if d.keys == nil || clusterVersion < release.ClusterVersion3 {
+		return []byte(schema.EncodeBytes(definition)), nil
+	} else if !d.isCurrent {
+		return nil, errKeyNeeded
+	}
+	aead, err := d.newAEAD()
+	if err != nil {
+		return nil, err
+	}
+	return aead.Seal([]byte{encryptedFormatVersion}, nil, definition, []byte(storageKey)), nil
+}
+
+// decodeWithKey returns errKeyNeeded if the key that it has does not decrypt stored, and may be outdated. The definition is nil if stored is
+// nil, or if its key no longer exists, which has erased it.
+func (d *documentCipher) decodeWithKey(stored *mvccpb.KeyValue) (document Document, err error) {
+	if stored == nil {
+		return Document{}, nil
+	}
+	if document.ID = path.Base(string(stored.Key)); len(stored.Value) == 0 || stored.Value[0] != encryptedFormatVersion {
+		document.Definition, err = schema.DecodeBytes(stored)
+		return document, err
+	}
+	aead, err := d.newAEAD()
+	if err == nil {
+		document.Definition, err = aead.Open(nil, nil, stored.Value[1:], stored.Key)
+	}
+	if err != nil && !d.isCurrent {
+		return document, errKeyNeeded
+	}
+	return document, nil
+}
+
+// decode is decodeWithKey, but loads the key if it needs to. stored must have been read before the first call.
+func (d *documentCipher) decode(ctx context.Context, stored *mvccpb.KeyValue) (Document, error) {
+	document, err := d.decodeWithKey(stored)
+	if errors.Is(err, errKeyNeeded) {
+		if err = d.loadKey(ctx); err == nil {
+			return d.decodeWithKey(stored)
+		}
+	}
+	return document, err
+}
+
+// decodeAll decodes documents of the tenant, and omits the erased ones.
+func (d *documentCipher) decodeAll(ctx context.Context, results []*mvccpb.KeyValue) ([]Document, error) {
+	documents := make([]Document, 0, len(results))
+	for _, stored := range results {
+		document, err := d.decode(ctx, stored)
+		if err != nil {
+			return nil, err
+		} else if document.Definition != nil {
+			documents = append(documents, document)
+		}
+	}
+	return documents, nil
+}
