@@ -11,6 +11,7 @@ tags:
   - {name: query, description: Needs the scope read or query.}
   - {name: dashboards, description: Reading needs the scope read or query. Changes need the scope query.}
   - {name: alerts, description: Reading and test runs need the scope read or query. Changes need the scope query.}
+  - {name: settings, description: Needs the scope admin.}
   - {name: administration, description: Needs the admin token.}
 paths:
   /healthz:
@@ -494,6 +495,69 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/keys:
+    get:
+      operationId: listOwnKeys
+      summary: List the keys of the key's tenant.
+      tags: [settings]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {type: object, required: [keys], properties: {keys: {type: array, items: {$ref: "#/components/schemas/Key"}}}}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createOwnKey
+      summary: Create a key that may do no more than the key of the request.
+      tags: [settings]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/KeyRequest"}}}}
+      responses:
+        "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/keys/{id}:
+    delete:
+      operationId: revokeOwnKey
+      summary: Revoke a key of the key's tenant.
+      tags: [settings]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/MissingOK"}]
+      responses:
+        "200": {$ref: "#/components/responses/Revocation"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deletions:
+    get:
+      operationId: listDeletions
+      summary: "List the deletions, newest first."
+      tags: [settings]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {type: object, required: [deletions], properties: {deletions: {type: array, items: {$ref: "#/components/schemas/Deletion"}}}}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createDeletion
+      summary: "Delete the events that match, or count them."
+      tags: [settings]
+      parameters: [{name: Idempotency-Key, in: header, schema: {type: string}, description: Equal requests with the same key make one deletion.}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeletionRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deletions/{id}:
+    get:
+      operationId: getDeletion
+      summary: Get the state of a deletion.
+      tags: [settings]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /admin/v1/tenants:
     get:
       operationId: listTenants
@@ -572,7 +636,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, tables: {$ref: "#/components/schemas/KeyTables"}, expires_at: {type: string, format: date-time}, hash: {type: string, description: "The SHA-256, in hexadecimal, of a random secret that the client has generated. The reply then has no key."}}}}
+          application/json: {schema: {$ref: "#/components/schemas/KeyRequest"}}
       responses:
         "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1256,6 +1320,7 @@ components:
         id: {type: string}
         incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
+        deletion_snapshot: {type: integer, format: int64, description: The snapshot of the last deletion of events. No query reads an earlier one.}
         suspended: {type: boolean}
         limits: {$ref: "#/components/schemas/Limits"}
         table_retentions: {type: object, additionalProperties: true, description: The replaced_retention and earlier_retention of each table that has its own retention.}
@@ -1267,7 +1332,36 @@ components:
           type: object
           description: Present if an omitted retention replaced a longer one, which the events up to that snapshot keep.
           properties: {retention: {type: string}, until_snapshot: {type: integer, format: int64}}
-    Scopes: {type: array, items: {type: string, enum: [ingest, query, read]}, minItems: 1}
+    Scopes: {type: array, items: {type: string, enum: [ingest, query, read, admin]}, minItems: 1}
+    DeletionRequest:
+      type: object
+      required: [table]
+      description: Needs where or search.
+      properties:
+        table: {$ref: "#/components/schemas/TableName"}
+        where: {type: string}
+        search: {type: string}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time, description: The default is the time of the request.}
+        dry_run: {type: boolean}
+        reference: {type: string, maxLength: 200, description: "Kept with the deletion, such as the number of a ticket."}
+    Deletion:
+      type: object
+      required: [state, matched, table, key, created_at]
+      properties:
+        id: {type: string, description: A dry run has none.}
+        state: {type: string, enum: [dry_run, hidden, erased]}
+        waiting_for: {type: string, enum: [files, quarantine, shared_packs, queue, replaced_packs, orphans, payloads, checkpoints, indexes]}
+        matched: {type: integer, format: int64}
+        table: {$ref: "#/components/schemas/TableName"}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        reference: {type: string}
+        key: {type: string, description: The ID of the key that made the request.}
+        created_at: {type: string, format: date-time}
+        erased_at: {type: string, format: date-time}
+        warnings: {type: array, items: {type: string}}
+    KeyRequest: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, tables: {$ref: "#/components/schemas/KeyTables"}, expires_at: {type: string, format: date-time}, hash: {type: string, description: "The SHA-256, in hexadecimal, of a random secret that the client has generated. The reply then has no key."}}}
     Key:
       type: object
       required: [id, scopes]
@@ -1310,6 +1404,8 @@ components:
               gateway: {type: string}
               outcome: {type: string}
               created: {type: string}
+              tenant: {type: string, description: The tenant whose key made the request. Absent for the admin token.}
+              key: {type: string, description: The ID of that key.}
     StorageReport:
       type: object
       required: [days]

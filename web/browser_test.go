@@ -26,6 +26,7 @@ func TestBrowser(t *testing.T) {
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
 			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
+			"keys and deletions": testKeysAndDeletions,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -27,6 +27,7 @@ type commands struct {
 	Tables   cli.TablesCommand   `cmd:"" group:"Events" help:"List the tables that the key may use."`
 	Tail     cli.TailCommand     `cmd:"" group:"Events" help:"Print events as they arrive."`
 	Usage    cli.UsageCommand    `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
+	Deletion cli.DeletionCommand `cmd:"" aliases:"deletions" group:"Events" help:"Delete the events that match a condition, and follow their erasure."`
 
 	Status  cli.StatusCommand  `cmd:"" group:"Administration" help:"Show nodes, partitions and tenants, and fail if the cluster has a problem."`
 	Tenant  cli.TenantCommand  `cmd:"" group:"Administration" help:"Create, change, list and delete tenants."`

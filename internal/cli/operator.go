@@ -65,9 +65,13 @@ func (c *AuditCommand) Run(ctx context.Context, streams Streams) error {
 		} else if c.JSON {
 			return writeIndentedJSON(streams.Output, log)
 		}
-		rows := [][]string{{"TIME", "CLIENT", "REQUEST", "OUTCOME", "ID", "BODY"}}
+		rows := [][]string{{"TIME", "CLIENT", "ACTOR", "REQUEST", "OUTCOME", "ID", "BODY"}}
 		for _, entry := range log.Entries {
-			rows = append(rows, formatRow(entry.Time.Format(time.RFC3339), entry.Client, entry.Request, entry.Outcome, entry.ID, entry.Body))
+			actor := "admin token"
+			if entry.Tenant != "" {
+				actor = entry.Tenant + "/" + entry.Key
+			}
+			rows = append(rows, formatRow(entry.Time.Format(time.RFC3339), entry.Client, actor, entry.Request, entry.Outcome, entry.ID, entry.Body))
 		}
 		return writeTable(streams.Output, rows)
 	})

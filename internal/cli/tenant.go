@@ -242,9 +242,10 @@ type KeyCommand struct {
 }
 
 type keyCreateCommand struct {
-	tenantArgument
+	keyOwnerFlags
+	Tenant string `arg:"" optional:"" help:"Tenant ID, which needs the admin token (default: the tenant of the API key)."`
 	JSONFlag
-	Scopes    []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, read (queries and dashboards), query (read, and editing dashboards)."`
+	Scopes    []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, read (queries and dashboards), query (read, and editing dashboards), admin (the tenant's keys, rules and deletions)."`
 	Name      string         `env:"-" help:"Description of the key's user."`
 	Tables    []tenant.Table `env:"-" aliases:"table" placeholder:"TABLE" help:"The only tables that the key may use (default: all)."`
 	ExpiresIn string         `env:"-" placeholder:"DURATION" help:"Lifetime of the key, such as 12h or 90d (default: unlimited)."`
@@ -259,14 +260,14 @@ func (c *keyCreateCommand) Run(ctx context.Context, streams Streams) error {
 		}
 		request.ExpiresAt = time.Now().Add(lifetime).UTC()
 	}
-	return c.useClient(func(admin *client.Client) error {
-		key, err := admin.CreateKeyWithOptions(ctx, c.Tenant, request)
+	return c.useKeyStore(c.Tenant, func(store keyStore) error {
+		key, err := store.createKey(ctx, request)
 		if err != nil {
 			return err
 		} else if c.JSON {
 			return writeIndentedJSON(streams.Output, key)
 		}
-		streams.printNotice("Created key %s of tenant %s with the scopes %s.", key.ID, c.Tenant, formatScopes(key.Scopes))
+		streams.printNotice("Created key %s of %s with the scopes %s.", key.ID, store.owner, formatScopes(key.Scopes))
 		_, err = fmt.Fprintln(streams.Output, key.Secret)
 		return err
 	})
@@ -281,13 +282,14 @@ func formatScopes(scopes []tenant.Scope) string {
 }
 
 type keyListCommand struct {
-	tenantArgument
+	keyOwnerFlags
+	Tenant string `arg:"" optional:"" help:"Tenant ID, which needs the admin token (default: the tenant of the API key)."`
 	JSONFlag
 }
 
 func (c *keyListCommand) Run(ctx context.Context, streams Streams) error {
-	return c.useClient(func(admin *client.Client) error {
-		keys, err := admin.ListKeys(ctx, c.Tenant)
+	return c.useKeyStore(c.Tenant, func(store keyStore) error {
+		keys, err := store.listKeys(ctx)
 		if err != nil {
 			return err
 		} else if c.JSON {
@@ -306,13 +308,19 @@ func (c *keyListCommand) Run(ctx context.Context, streams Streams) error {
 }
 
 type keyRevokeCommand struct {
-	tenantArgument
-	KeyID string `arg:"" help:"ID of the key, from key list."`
+	keyOwnerFlags
+	Arguments []string `arg:"" name:"[tenant] key-id" help:"ID of the key, from key list. With a tenant ID before it, the command needs the admin token."`
 }
 
 func (c *keyRevokeCommand) Run(ctx context.Context, streams Streams) error {
-	return c.useClient(func(admin *client.Client) error {
-		revocation, err := admin.RevokeKey(ctx, c.Tenant, c.KeyID)
+	tenantID, keyID := "", c.Arguments[len(c.Arguments)-1]
+	if len(c.Arguments) > 2 {
+		return fmt.Errorf("the command has %d arguments: expected KEY_ID or TENANT KEY_ID", len(c.Arguments))
+	} else if len(c.Arguments) == 2 {
+		tenantID = c.Arguments[0]
+	}
+	return c.useKeyStore(tenantID, func(store keyStore) error {
+		revocation, err := store.revokeKey(ctx, keyID)
 		return reportRevocation(streams, revocation, err)
 	})
 }

@@ -24,6 +24,9 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	for pattern, serve := range admin.ListRoutes() {
 		s.handleAdmin(pattern, serve)
 	}
+	for pattern, serve := range admin.ListTenantRoutes(s.queryAPI.CountDeletedEvents) {
+		s.handleTenant(pattern, tenant.ScopeAdmin, s.paceControlRequests(serve))
+	}
 	s.handleTenant("GET /v1/identity", auth.AnyScope, admin.ServeIdentity)
 	s.handleTenant("GET /v1/tables", auth.AnyScope, queryapi.ServeTableList)
 	s.handleTenant("GET /v1/usage", auth.AnyScope, s.paceControlRequests(admin.ServeUsage))

@@ -2,9 +2,7 @@ package operations
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -94,26 +92,14 @@ func TestPayloadThatReturnsAfterTheWindowRepeatsNoEventID(t *testing.T) {
 	d.sendUntilPointerIsAppended(a)
 	paths, err := filepath.Glob(filepath.Join(d.directory, "object-store-*", "objects", "*", objstore.PayloadPrefix, "*"))
 	require.NoError(t, err)
-	invertPayloads := func() {
-		for _, path := range paths {
-			contents, err := os.ReadFile(path)
-			if errors.Is(err, os.ErrNotExist) { // No pointer names it.
-				continue
-			}
-			for index := range contents {
-				contents[index] ^= 0xff
-			}
-			require.NoError(t, errors.Join(err, os.WriteFile(path, contents, 0o600)))
-		}
-	}
-	invertPayloads()
+	invertFiles(t, paths)
 	d.startNode("writer-0")
 	d.startNode("writer-1")
 	a.sendBatch(0, a.eventCount)
 	d.waitUntilClaimsExpire()
 	d.requireFailure("could not encode", "status")
 
-	invertPayloads()
+	invertFiles(t, paths)
 	d.runCommand("status", "--wait", "2m")
 	d.requireEachEventOnce(a)
 }

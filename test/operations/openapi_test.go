@@ -100,6 +100,7 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	created := c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["ingest", "query"]}`)
 	key := created["key"].(string)
 	c.checkDataOperations(key)
+	c.checkSettingsOperations(c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["admin", "read"]}`)["key"].(string))
 
 	for _, path := range []string{"/healthz", "/readyz", "/ready", "/admin/v1/tenants", "/admin/v1/status", tenantPath, tenantPath + "/keys", tenantPath + "/usage", tenantPath + "/files?table=spans"} {
 		c.call(200, admin, "GET "+path, "")
@@ -141,6 +142,21 @@ func testOpenAPI(t *testing.T, d *deployment) {
 		served[regexp.MustCompile(`ingest/\w+$`).ReplaceAllString(match[1], "ingest/{table}")] = true
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(served)), documented)
+}
+
+func (c *apiChecker) checkSettingsOperations(key string) {
+	created := c.call(201, key, "POST /v1/keys", `{"scopes": ["read"], "name": "reader"}`)
+	c.call(403, created["key"].(string), "GET /v1/deletions", "")
+	c.call(200, key, "GET /v1/keys", "")
+	c.call(200, key, "DELETE /v1/keys/"+created["id"].(string), "")
+	c.call(200, key, "POST /v1/deletions", `{"table": "logs", "search": "absent", "dry_run": true}`)
+	deletion := c.call(200, key, "POST /v1/deletions", `{"table": "logs", "where": "absent = 1", "start": "2020-01-01T00:00:00Z", "reference": "42"}`)
+	c.call(200, key, "GET /v1/deletions", "")
+	c.call(200, key, "GET /v1/deletions/"+deletion["id"].(string), "")
+	c.call(404, key, "GET /v1/deletions/absent", "")
+	for _, where := range []string{" ", "a IN (SELECT a FROM logs)", "a = ", "true) OR (true", "count(*) > 0"} {
+		c.call(400, key, "POST /v1/deletions", fmt.Sprintf(`{"table": "logs", "where": %q}`, where))
+	}
 }
 
 func (c *apiChecker) checkDataOperations(key string) {

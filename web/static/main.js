@@ -25,6 +25,8 @@ import {
 import { setUtc } from './lib/time.js';
 import { clearForeignHistoryEntry, clearViews, formatLastView, markHistoryEntry, recordView } from './lib/views.js';
 import { mountSearch } from './search/page.js';
+import { mountDeletions } from './settings/deletions.js';
+import { mountKeys } from './settings/keys.js';
 import { mountCluster } from './status/cluster.js';
 import { mountUsage } from './status/usage.js';
 import { mountTraceList } from './traces/list.js';
@@ -39,6 +41,8 @@ const pages = [
   { name: 'usage', title: 'Usage', credentialKind: 'key', mount: mountUsage },
   { name: 'cluster', title: 'Cluster', credentialKind: 'admin', mount: mountCluster },
   { name: 'alerts', title: 'Alerts', credentialKind: 'key', mount: mountAlertList, mountItem: mountAlert },
+  { name: 'keys', title: 'Keys', credentialKind: 'key', mount: mountKeys },
+  { name: 'deletions', title: 'Deletions', credentialKind: 'key', mount: mountDeletions },
 ];
 
 const header = createElement('header', 'top-bar');

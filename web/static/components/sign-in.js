@@ -20,7 +20,7 @@ export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
       const reply = await requestJson('GET', isAdmin ? 'admin/v1/status' : 'v1/identity', { secret });
       /** The admin token has no scopes, and a gateway of the previous release reports none. @type {string[]} */
       const scopes = reply.scopes ?? ['query'];
-      if (!scopes.includes('query') && !scopes.includes('read'))
+      if (scopes.every((scope) => scope === 'ingest'))
         throw new Error('this API key can only send events: enter one with the read or query scope');
       setCredential(kind, secret, reply.id, !scopes.includes('query'));
       onSignIn();
