@@ -9,7 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
-	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // Describe returns the plan as lines of text.
@@ -47,7 +47,7 @@ func (p *Plan) describeStage() []string {
 		lines = append(lines, "having "+p.describeList(p.Having))
 	}
 	for _, key := range p.Order {
-		if segment.IsOrderColumn(key.Expression.Name) {
+		if batch.IsHiddenColumn(key.Expression.Name) {
 			continue
 		}
 		direction := "ascending"
@@ -106,7 +106,7 @@ func (p *Plan) describeList(expressions ...*Expression) string {
 				appendList("", p.GroupKeys[e.Index])
 			case AggregateResult:
 				arguments := slices.Clone(p.Accumulators[p.Aggregates[e.Index].AccumulatorIndex].Arguments)
-				appendCall(e.Name, ", ", slices.DeleteFunc(arguments, func(argument *Expression) bool { return segment.IsOrderColumn(argument.Name) }))
+				appendCall(e.Name, ", ", slices.DeleteFunc(arguments, func(argument *Expression) bool { return batch.IsHiddenColumn(argument.Name) }))
 			default:
 				if function.MirroredOperators[e.Name] != "" || e.Name == "and" || e.Name == "or" || strings.ContainsAny(e.Name, "+-*/%|") {
 					appendCall("", " "+e.Name+" ", e.Arguments)

@@ -112,7 +112,7 @@ func (w *fileWriter) addTimeChunk(group *RowGroup, layout parquet.ChunkLayout) {
 func (w *fileWriter) addColumnChunk(record *chunkRecord, layout parquet.ChunkLayout) {
 	w.records = appendChunkRecord(w.records, record)
 	w.schema.valueCounts[record.columnIndex] += record.valueCount
-	if IsOrderColumn(w.schema.columns[record.columnIndex].Name) {
+	if batch.IsHiddenColumn(w.schema.columns[record.columnIndex].Name) {
 		return
 	}
 	metadata := w.addChunk(w.schema.leafIndexes[record.columnIndex], record.size, layout)

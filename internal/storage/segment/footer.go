@@ -232,7 +232,7 @@ func ParseFooter(tail []byte, fileSize int64) (*Footer, error) {
 // parseIndexBody retains body. It validates the chunk records but keeps them serialized.
 func parseIndexBody(body []byte, fileSize int64, version byte) (*Footer, error) {
 	footer, cursor := &Footer{indexSize: len(body), IsVersion1: version == 1}, varint.Cursor{Rest: body}
-	footer.Columns = make([]Column, cursor.ReadCount(maxColumnCount+orderColumnCount))
+	footer.Columns = make([]Column, cursor.ReadCount(maxColumnCount+hiddenColumnCount))
 	for index := range footer.Columns {
 		kind, name := batch.Kind(cursor.ReadCount(batch.KindCount-1)), cursor.ReadBytes()
 		footer.Columns[index] = Column{Kind: kind, Name: unsafe.String(unsafe.SliceData(name), len(name))} //nolint:gosec // body is private and never modified.
@@ -310,7 +310,7 @@ func (f *Footer) AppendChunks(destination []Chunk, rowGroup int, name string) []
 		}
 	}
 	// A row has at most one value of a name.
-	if folded, exists := f.GetOverflowChunk(rowGroup); exists && valueCount < group.RowCount && !IsOrderColumn(name) && !group.overflow.absentNames.containsName(name) {
+	if folded, exists := f.GetOverflowChunk(rowGroup); exists && valueCount < group.RowCount && !batch.IsHiddenColumn(name) && !group.overflow.absentNames.containsName(name) {
 		for kind := range batch.Kind(batch.KindCount) {
 			if folded.Column = (Column{name, kind}); !hasChunk[kind] && group.overflow.nameFilter.MayContain(hashColumn(folded.Column)) {
 				destination = append(destination, folded)
@@ -324,7 +324,7 @@ func (f *Footer) AppendChunks(destination []Chunk, rowGroup int, name string) []
 func (f *Footer) AppendAllChunks(destination []Chunk, rowGroup int) []Chunk {
 	group := &f.RowGroups[rowGroup]
 	for record, offset := range f.iterateRecords(group) {
-		if !IsOrderColumn(f.Columns[record.columnIndex].Name) {
+		if !batch.IsHiddenColumn(f.Columns[record.columnIndex].Name) {
 			destination = append(destination, f.newChunk(group, &record, offset))
 		}
 	}

@@ -19,11 +19,9 @@ const (
 	// TieIndexName is the number of earlier events with the same time in the event's request, unless that is zero.
 	TieIndexName = "\xffi"
 
-	orderColumnCount = 2 + batch.KeyColumnCount
+	// hiddenColumnCount includes the key columns, which are stored in the same way.
+	hiddenColumnCount = 2 + batch.KeyColumnCount
 )
-
-// IsOrderColumn reports whether name is that of an order column or of a key column, which is stored in the same way.
-func IsOrderColumn(name string) bool { return batch.IsHiddenColumn(name) }
 
 // timeHashMultiplier is random so that no input collides by construction.
 var timeHashMultiplier = rand.Uint64() | 1 //nolint:gosec // The generator is seeded by the operating system.

@@ -29,7 +29,7 @@ var physicalTypes = [batch.KindCount]parquet.Type{
 // schemaBuilder collects the columns of a file while its row groups are written.
 type schemaBuilder struct {
 	columns []Column
-	// valueCounts and leafIndexes are parallel to columns. An order column has no leaf, and does not count in fieldCount.
+	// valueCounts and leafIndexes are parallel to columns. A hidden column has no leaf, and does not count in fieldCount.
 	valueCounts, leafIndexes []int
 	fieldCount               int
 	indexes                  map[Column]int
@@ -58,7 +58,7 @@ func (s *schemaBuilder) assignColumns(columns []batch.Column) []int {
 	s.assigned, s.candidates = parquet.Resize(s.assigned, len(columns)), s.candidates[:0]
 	for position := range columns {
 		index, exists := s.indexes[Column{columns[position].Name, columns[position].Kind}]
-		if !exists && IsOrderColumn(columns[position].Name) {
+		if !exists && batch.IsHiddenColumn(columns[position].Name) {
 			index = s.addColumn(Column{columns[position].Name, batch.KindInt})
 		} else if !exists {
 			index, s.candidates = foldedColumn, append(s.candidates, position)
@@ -83,7 +83,7 @@ func (s *schemaBuilder) assignColumns(columns []batch.Column) []int {
 func (s *schemaBuilder) addColumn(column Column) int {
 	s.indexes[column] = len(s.columns)
 	s.columns, s.valueCounts = append(s.columns, column), append(s.valueCounts, 0)
-	s.fieldCount += convertToBit(!IsOrderColumn(column.Name))
+	s.fieldCount += convertToBit(!batch.IsHiddenColumn(column.Name))
 	s.leafIndexes = append(s.leafIndexes, s.fieldCount)
 	return len(s.columns) - 1
 }
@@ -117,7 +117,7 @@ func (s *schemaBuilder) buildSchema() parquet.Schema {
 	s.nameOwners[batch.TimeName], s.nameOwners[overflowName], s.nameOwners[""] = reserved, reserved, reserved
 	s.candidates = s.candidates[:0]
 	for index, column := range s.columns {
-		if IsOrderColumn(column.Name) {
+		if batch.IsHiddenColumn(column.Name) {
 			continue
 		}
 		s.leaves = append(s.leaves, parquet.Leaf{Name: column.Name, Type: physicalTypes[column.Kind]})

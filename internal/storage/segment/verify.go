@@ -41,7 +41,7 @@ func DecodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
 			return nil, err
 		}
 		fields := rows
-		fields.Columns = slices.DeleteFunc(slices.Clone(rows.Columns), func(column batch.Column) bool { return IsOrderColumn(column.Name) })
+		fields.Columns = slices.DeleteFunc(slices.Clone(rows.Columns), func(column batch.Column) bool { return batch.IsHiddenColumn(column.Name) })
 		visit(&fields)
 	}
 	return footer, nil
