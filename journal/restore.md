@@ -107,3 +107,12 @@ A restore took five commands, and a copy of one file to each member, since two d
 
 A member adopts a file only between two rounds of that check, so its origin never changes under a decision. It keeps the file until it serves, and the description of its source for good. A repetition reads
 those: it sends a new file unless all members have the same, and otherwise waits and finishes. It refuses another source once a member has data, or `--accept-data-loss` would finish the restore of the wrong file.
+
+## A bucket that refuses the log
+
+Stopping the log was also the remedy for a bucket at its quota: every deletion waited for an upload. A deletion needs only that the log has the swap that replaced its object, and that no restore has replaced the store, which a
+listing shows. So when a flush fails, garbage collection goes on with the records up to the logged revision. Always doing so would save the flush, but a short grace period would then wait for the next one.
+
+Writing that test showed another bug. The collector marked an object as handed out before the sync. After a failed sync, its next pass deleted the record and left the object to the next inventory.
+
+A full store also pruned older backups when the newest was unreadable and no new one fitted, which left nothing to restore (`TestFullStoreKeepsTheLastReadableBackup`).

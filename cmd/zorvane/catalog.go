@@ -79,7 +79,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
-			SyncChangeLog: backups.Sync, ListUploadProblems: placements.ListProblems,
+			SyncChangeLog: backups.Sync, SyncAvailableLog: backups.SyncAvailable, ListUploadProblems: placements.ListProblems,
 		})
 		winnerFinder := dedupclient.Resolver{
 			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,

@@ -83,10 +83,13 @@ func TestLoggedRevisionIsSyncedWithoutAnUploadUnlessTheStoreIsReplaced(t *testin
 	require.NoError(t, l.flush(ctx))
 	unlogged, accept := l.putTenant("unlogged"), l.refuseUploads()
 	require.Error(t, l.flush(ctx))
-	require.NoError(t, l.SyncRevision(ctx, logged))
-	require.Error(t, l.SyncRevision(ctx, unlogged))
+	revision, err := l.SyncAvailable(ctx)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, revision, logged)
+	require.Less(t, revision, unlogged)
 
 	accept()
 	require.NoError(t, history{storageID: l.storageID, restoreGeneration: 1, logID: "NEXT"}.fenceEarlierHistories(ctx, l.Store))
-	require.ErrorIs(t, l.SyncRevision(ctx, logged), metaapi.ErrRolledBack)
+	_, err = l.SyncAvailable(ctx)
+	require.ErrorIs(t, err, metaapi.ErrRolledBack)
 }

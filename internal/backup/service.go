@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,16 +117,22 @@ func (s *Service) newRollbackDetector() RollbackDetector {
 // Sync returns nil once a restore would bring back every change of the metastore that finished before the call.
 func (s *Service) Sync(ctx context.Context) error { return s.syncAtInterval(ctx, 0) }
 
-// SyncRevision is Sync for the changes up to revision. If the log has those, it uploads nothing, so that a bucket that refuses even the log can be freed.
-func (s *Service) SyncRevision(ctx context.Context, revision int64) error {
-	isBackedUp, err := s.Metastore.Recovery.IsRevisionBackedUp(ctx, revision)
+// SyncAvailable is Sync for a caller that can make use of earlier changes alone. A restore would bring back those up to loggedRevision that
+// finished before the call. They need no upload, so a bucket that refuses even the log can be freed.
+func (s *Service) SyncAvailable(ctx context.Context) (loggedRevision int64, err error) {
+	syncErr := s.Sync(ctx)
+	if syncErr == nil {
+		return math.MaxInt64, nil
+	}
+	log, err := s.Metastore.Recovery.ReadLogStatus(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if !isBackedUp {
-		return s.Sync(ctx)
+	backups, err := s.Metastore.Recovery.ListBackups(ctx)
+	if _, hasBase := findBaseBackup(backups, log.LogState); err != nil || !hasBase || log.IsStopped {
+		return 0, errors.Join(syncErr, err)
 	}
-	return s.newRollbackDetector().CheckStore(ctx)
+	return log.Revision, s.newRollbackDetector().CheckStore(ctx)
 }
 
 // syncAtInterval is Sync, but requests no flush until interval has passed since the previous one started.

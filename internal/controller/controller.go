@@ -85,6 +85,8 @@ type Dependencies struct {
 	Compactors Compactors
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error
+	// SyncAvailableLog is SyncChangeLog, but only for the changes up to loggedRevision if the log cannot be extended.
+	SyncAvailableLog func(context.Context) (loggedRevision int64, err error)
 	// ListUploadProblems names the nodes that cannot upload to Objects as it requires.
 	ListUploadProblems func() []api.Problem
 }

@@ -112,7 +112,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	storage := maintenance.Dependencies{
 		Store: store, Entries: c.Entries, Views: c.Views,
 		References: sealing.References{Loader: sealedObjects, Rewriter: rewriter},
-		Objects:    c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog,
+		Objects:    c.Objects.WithJobRunner(storageJobs.RunJob), SyncChangeLog: c.SyncChangeLog, SyncAvailableLog: c.SyncAvailableLog,
 		Health: t.health, Metrics: c.metrics.maintenance, Logger: c.Logger,
 	}
 	t.garbage = maintenance.NewGarbageCollector(storage, c.GracePeriod, t.clock.GetTime)

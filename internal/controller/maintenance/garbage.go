@@ -33,6 +33,8 @@ type collector struct {
 	readUptime func() time.Duration
 	// getTime is [clustertime.Clock.GetTime].
 	getTime func() clustertime.Reading
+	// syncLog is [Dependencies.SyncAvailableLog].
+	syncLog func(context.Context) (loggedRevision int64, err error)
 	// records holds this term's progress with each garbage record, by base revision.
 	records map[int64]*recordProgress
 }
@@ -50,7 +52,7 @@ type garbageBatch struct {
 	records []metastore.GarbageRecord
 }
 
-// findReplaced returns the replaced objects that no running query, no tail and no backup can name.
+// findReplaced returns the replaced objects that no running query, no tail and no restore can name.
 func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	records, err := c.store.ListGarbage(ctx)
 	if err != nil || len(records) == 0 {
@@ -68,6 +70,13 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	}
 	delays := newQueryDelays(view, c.getTime)
 
+	var syncErr error
+	readLoggedRevision := sync.OnceValue(func() (revision int64) {
+		if revision, syncErr = c.syncLog(ctx); syncErr != nil {
+			return -1
+		}
+		return revision
+	})
 	var batches []garbageBatch
 	previous, pinnedSnapshot := c.records, c.entries.GetOldestPinnedSnapshot()
 	c.records = make(map[int64]*recordProgress, len(records))
@@ -84,13 +93,15 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 				continue
 			}
 			objectDelays := delays.listDelays(record)
-			batch.addRecord(record, progress, backups, pinnedSnapshot, func(index int) bool { return queryAge >= objectDelays[index] })
+			batch.addRecord(record, progress, backups, pinnedSnapshot, func(index int) bool {
+				return queryAge >= objectDelays[index] && record.Revision <= readLoggedRevision()
+			})
 		}
 		if len(batch.objects)+len(batch.records) > 0 {
 			batches = append(batches, batch)
 		}
 	}
-	return batches, nil
+	return batches, syncErr
 }
 
 // findReplacedObjects returns the objects of all garbage records. A backup, a tail or a running query may need any of them.
@@ -105,9 +116,9 @@ func findReplacedObjects(ctx context.Context, store Store) (map[string]packmeta.
 	return objects, err
 }
 
-func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []recovery.Backup, pinnedSnapshot int64, haveQueriesEnded func(index int) bool) {
+func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []recovery.Backup, pinnedSnapshot int64, isDue func(index int) bool) {
 	for index, replaced := range record.Objects {
-		if haveQueriesEnded(index) && !record.IsInBackup(replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
+		if !record.IsInBackup(replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) && isDue(index) {
 			progress.isDeleted.Add(index)
 			b.objects = append(b.objects, replaced)
 		}
@@ -151,7 +162,7 @@ func NewGarbageCollector(dependencies Dependencies, gracePeriod time.Duration, g
 	start := time.Now()
 	return &GarbageCollector{Dependencies: dependencies, collector: &collector{
 		store: dependencies.Store, entries: dependencies.Entries, views: dependencies.Views, gracePeriod: gracePeriod, getTime: getTime,
-		readUptime: func() time.Duration { return time.Since(start) },
+		readUptime: func() time.Duration { return time.Since(start) }, syncLog: dependencies.SyncAvailableLog,
 	}}
 }
 
@@ -159,9 +170,6 @@ func NewGarbageCollector(dependencies Dependencies, gracePeriod time.Duration, g
 // those that no entry named, become orphans. So a dead location neither stops collection nor leaks.
 func (g *GarbageCollector) CollectGarbage(ctx context.Context) error {
 	batches, err := g.collector.findReplaced(ctx)
-	if err == nil && len(batches) > 0 {
-		err = g.SyncChangeLog(ctx)
-	}
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,9 @@ type Dependencies struct {
 	Objects *objstore.Store
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error
-	Health        *health.Registry
-	Metrics       Metrics
-	Logger        *slog.Logger
+	// SyncAvailableLog is SyncChangeLog, but only for the changes up to loggedRevision if the log cannot be extended.
+	SyncAvailableLog func(context.Context) (loggedRevision int64, err error)
+	Health           *health.Registry
+	Metrics          Metrics
+	Logger           *slog.Logger
 }

@@ -163,7 +163,7 @@ func simulate(seed uint64, defect defect) error {
 		w.spawn(step)
 	}
 	for _, c := range catalogs {
-		collector := &collector{store: c, entries: c, views: c, readUptime: func() time.Duration { return w.uptime }}
+		collector := &collector{syncLog: syncWholeLog, store: c, entries: c, views: c, readUptime: func() time.Duration { return w.uptime }}
 		for _, step := range []func(){c.runWatch, c.runCompaction, c.runCompaction, func() { c.runGarbageCollection(collector) }, c.runOrphanSweep} {
 			w.spawn(step)
 		}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -215,7 +216,8 @@ func (w *world) startController(ctx context.Context) modelIndex {
 	}
 	storage := maintenance.Dependencies{
 		Store: store, Entries: index, Views: w, Objects: w.objects, SyncChangeLog: func(ctx context.Context) error { return ctx.Err() }, Health: problems, Logger: logger,
-		References: sealing.References{Loader: manifest.NewObjectLoader(index, w.objects), Rewriter: rewriter},
+		SyncAvailableLog: func(ctx context.Context) (int64, error) { return math.MaxInt64, ctx.Err() },
+		References:       sealing.References{Loader: manifest.NewObjectLoader(index, w.objects), Rewriter: rewriter},
 		Metrics: maintenance.Metrics{
 			DeletedObjects: counters, RepairedObjects: counters.WithLabelValues("repaired"), DegradedObjects: gauge, LostObjects: gauge, UnreachableStores: gauge,
 		},

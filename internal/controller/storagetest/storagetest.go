@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -124,6 +125,7 @@ func (c *Cluster) StartCatalog() (stop func()) {
 	catalog.Serve(n, replica, tracker, c.watcher.GetView)
 	candidate := controller.New(n, c.Config, controller.Dependencies{
 		SyncChangeLog:      func(context.Context) error { return nil },
+		SyncAvailableLog:   func(context.Context) (int64, error) { return math.MaxInt64, nil },
 		ListUploadProblems: func() []api.Problem { return nil },
 		Metastore:          c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactorclient.Client{RPC: n.RPC},
 	})
