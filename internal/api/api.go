@@ -29,6 +29,8 @@ const (
 // IngestResponse is the reply to POST /v1/ingest/{table}.
 type IngestResponse struct {
 	Accepted int `json:"accepted"`
+	// Dropped counts the events that a rule has dropped. They are not among the accepted ones.
+	Dropped int `json:"dropped,omitempty"`
 	// Untimed counts the accepted events that had no usable time, and have the time of receipt.
 	Untimed int `json:"untimed,omitempty"`
 	// Idempotent is false if a retry of the request would be stored again, and nil otherwise.

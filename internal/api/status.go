@@ -141,6 +141,8 @@ type Usage struct {
 	// Deduplication and OmittedEventKeys sum the [DeduplicationHeader] and [OmittedEventKeysHeader] of the accepted requests.
 	Deduplication    DeduplicationCounts `json:"deduplication"`
 	OmittedEventKeys int64               `json:"omitted_event_keys"`
+	// DroppedEvents sums their [DroppedEventsHeader].
+	DroppedEvents int64 `json:"dropped_events"`
 	// Queries counts requests to the endpoints that need the read or query scope.
 	Queries int64 `json:"queries"`
 	// Throttles counts 429 replies by error code.
@@ -162,6 +164,7 @@ func (u *Usage) Add(other Usage) {
 	u.DuplicateRequests += other.DuplicateRequests
 	u.Deduplication.Add(other.Deduplication)
 	u.OmittedEventKeys += other.OmittedEventKeys
+	u.DroppedEvents += other.DroppedEvents
 	u.Queries += other.Queries
 	if u.Throttles == nil {
 		u.Throttles = map[string]int64{}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/gateway/queryapi"
+	"github.com/zorvane/zorvane/internal/gateway/rules"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -158,6 +160,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s.ingestAPI = ingestapi.New(n, config.Ingest, s.mux, ingestapi.Dependencies{
 		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale, MaxConnections: s.connections.limit,
 		Views: s.Views, Partitions: s.Metastore.PartitionStore, Queue: s.Queue, Objects: s.Objects,
+		Rules: rules.NewCache(s.Metastore.DocumentStore, filepath.Join(n.DataDirectory, "rules"), n.Logger),
 	})
 	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
 	s.evaluator = alerting.New(n, config.Alerts, alerting.Dependencies{
@@ -165,8 +168,8 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	})
 	admin := adminapi.New(n, adminapi.Dependencies{
 		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,
-		Recovery: s.Metastore.Recovery,
-		Views:    s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog, MarkQueueNodeRemoval: s.MarkQueueNodeRemoval,
+		Recovery: s.Metastore.Recovery, Documents: s.Metastore.DocumentStore,
+		Views: s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog, MarkQueueNodeRemoval: s.MarkQueueNodeRemoval,
 		Meters: s.meters, GetShard: s.getShard, RefreshView: s.authenticator.RefreshView,
 	})
 	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DocumentStore))

@@ -21,6 +21,8 @@ type Tenant struct {
 	Limits Limits `json:"limits"`
 	// IsSuspended refuses the ingest and the queries of the tenant. No update of its limits changes it.
 	IsSuspended bool `json:"suspended,omitempty"`
+	// RulesDigest identifies the tenant's drop and redact rules. It is empty if there are none.
+	RulesDigest string `json:"rules_digest,omitempty"`
 	// DeletionSnapshot is the first snapshot that hides the events of the tenant's last deletion, or 0. No query may read an older one.
 	DeletionSnapshot int64 `json:"deletion_snapshot,omitempty"`
 	// RetentionHistory is that of Limits.Retention.

@@ -32,16 +32,17 @@ type Catalog interface {
 
 // Dependencies are what administration needs from the gateway and the other roles.
 type Dependencies struct {
-	Tenants  metastore.TenantStore
-	Audit    metastore.AuditStore
-	Nodes    metastore.NodeStore
-	Records  metastore.RecordStore
-	Recovery recovery.Store
-	Views    *metastore.Watcher
-	Peers    *metastore.Peers
-	Queue    queue.Client
-	Catalog  Catalog
-	Meters   *metering.Table[metering.Meter]
+	Tenants   metastore.TenantStore
+	Audit     metastore.AuditStore
+	Documents metastore.DocumentStore
+	Nodes     metastore.NodeStore
+	Records   metastore.RecordStore
+	Recovery  recovery.Store
+	Views     *metastore.Watcher
+	Peers     *metastore.Peers
+	Queue     queue.Client
+	Catalog   Catalog
+	Meters    *metering.Table[metering.Meter]
 	// GetShard returns the partitions and query workers of a tenant.
 	GetShard func(tenant.Ref) api.Shard
 	// RefreshView returns once this gateway's view has every change so far.

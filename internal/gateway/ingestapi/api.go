@@ -24,6 +24,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/gateway/rules"
 	"github.com/zorvane/zorvane/internal/ingest/claimshare"
 	"github.com/zorvane/zorvane/internal/ingest/hedge"
 	"github.com/zorvane/zorvane/internal/ingest/inflight"
@@ -77,6 +78,7 @@ type Dependencies struct {
 	Meters        *metering.Table[metering.Meter]
 	Views         clusterview.ViewSource
 	Partitions    metastore.PartitionStore
+	Rules         *rules.Cache
 	Queue         queue.Client
 	// Objects is nil if the bulk path is off.
 	Objects *objstore.Store
@@ -159,6 +161,7 @@ func (a *API) Run(ctx context.Context) {
 	loops.Go(func() { a.checkObjectStore(ctx) })
 	loops.Go(func() { a.manageReservations(ctx) })
 	loops.Go(func() { a.reportLosses(ctx) })
+	loops.Go(func() { a.Rules.FollowView(ctx, a.Views) })
 	loops.Go(func() { a.Quotas.ReplicateBuckets(ctx) })
 	syncer := claimshare.Syncer{Ledger: &a.claims, Views: a.Views, Queue: a.Queue, RPC: a.node.RPC, GatewayRole: a.node.Role}
 	loops.Go(func() { syncer.Run(ctx) })

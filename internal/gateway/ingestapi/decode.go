@@ -132,6 +132,10 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		return nil, err
 	}
 	defer result.Release()
+	ruleOutcome, err := request.evaluateRules(result.Batch, options)
+	if err != nil {
+		return nil, err
+	}
 	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
 	header, eventKeyCount := a.selectEventKeys(request, result, eventIDCount)
 	request.ingestOutcome = ingestOutcome{
@@ -156,6 +160,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
 	}
+	header, events := request.applyRuleOutcome(ruleOutcome, header, result)
 	if request.clusterVersion < release.ClusterVersion3 {
 		header.Members = nil // A writer of the previous release would quarantine the record.
 	}
@@ -163,7 +168,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	// The encoder needs room for the uncompressed batch. Only the much smaller result is held during the append.
 	scratch := body.GetBuffer(len(decoded))
 	defer scratch.Release()
-	scratch.Bytes = batch.AppendRecord(scratch.Bytes, header, result.Batch)
+	scratch.Bytes = batch.AppendRecord(scratch.Bytes, header, events)
 	if len(scratch.Bytes) > queue.MaxPayloadBytes {
 		return nil, apierror.New(apierror.TooLarge, "body_too_large",
 			"the request encodes to %d bytes, which exceeds the limit of %d bytes", len(scratch.Bytes), queue.MaxPayloadBytes)

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/gateway/rules"
 	"github.com/zorvane/zorvane/internal/ingest/claimshare"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
@@ -73,8 +74,9 @@ type bodyFormat struct {
 
 // ingestOutcome describes a decoded request.
 type ingestOutcome struct {
-	eventCount   int
-	decodedBytes int
+	// eventCount omits droppedCount, the events that a rule has dropped.
+	eventCount, droppedCount int
+	decodedBytes             int
 	// eventIDCount is the number of events with a value in the tenant's event_id_field.
 	eventIDCount int
 	// eventKeyCount is the number of event IDs or content keys that a writer will claim.
@@ -91,7 +93,9 @@ type ingestOutcome struct {
 // ingestRequest is an authenticated ingest request on its way to the queue.
 type ingestRequest struct {
 	*tenantSettings
-	state          *tenantState
+	state *tenantState
+	// rules is nil if the tenant has none.
+	rules          *rules.Set
 	startedAt      time.Duration
 	keySecret      string
 	clusterVersion int
@@ -134,6 +138,7 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 			a.metrics.stages.addRequest(&request)
 			httpapi.GetConnection(r).RecordAcceptance(request.owner.ID)
 			request.reportDeduplication(w)
+			request.reportDroppedEvents(w)
 			adapter.writeSuccess(w, r, request.ingestOutcome)
 			route.Observe(request.startedAt, nil)
 			return
@@ -201,7 +206,7 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 	if err := request.reserveClaims(); err != nil {
 		return err
 	}
-	cost := quota.NewCost(request.eventCount, request.decodedBytes)
+	cost := quota.NewCost(request.eventCount+request.droppedCount, request.decodedBytes)
 	cost[quota.EventIDs], cost[quota.PlacementBytes] = float64(request.eventIDCount), float64(request.placementBytes)
 	if refusal := request.state.account.Charge(cost); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
@@ -254,6 +259,9 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	}
 	if refusal := request.state.account.Check(&owner.Limits, view.Revision); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
+	}
+	if request.rules, err = a.Rules.GetRules(owner); err != nil {
+		return err
 	}
 	return a.checkBacklog(request, 0)
 }

@@ -40,6 +40,9 @@ func (nativeProtocol) writeSuccess(w http.ResponseWriter, _ *http.Request, outco
 	reply := body.GetBuffer(0)
 	defer reply.Release()
 	reply.Bytes = strconv.AppendInt(append(reply.Bytes, `{"accepted":`...), int64(outcome.eventCount), 10)
+	if outcome.droppedCount > 0 {
+		reply.Bytes = strconv.AppendInt(append(reply.Bytes, `,"dropped":`...), int64(outcome.droppedCount), 10)
+	}
 	if outcome.untimedCount > 0 {
 		reply.Bytes = strconv.AppendInt(append(reply.Bytes, `,"untimed":`...), int64(outcome.untimedCount), 10)
 	}

@@ -47,6 +47,7 @@ const FairShareCode = "in_flight_limit_exceeded"
 type Meter struct {
 	AcceptedRequests, AcceptedEvents, AcceptedBytes  atomic.Int64
 	InvalidRequests, UnavailableRequests, QueryCount atomic.Int64
+	DroppedEvents                                    atomic.Int64
 	// ReplyBytes and ExportBytes are the tenant's parts of --reply-memory-mib and --export-memory-mib.
 	ReplyBytes, ExportBytes atomic.Int64
 
@@ -150,6 +151,6 @@ func (m *Meter) GetUsage() (usage api.Usage) {
 	usage.AcceptedRequests, usage.AcceptedEvents, usage.AcceptedBytes = m.AcceptedRequests.Load(), m.AcceptedEvents.Load(), m.AcceptedBytes.Load()
 	usage.InvalidRequests, usage.UnavailableRequests = m.InvalidRequests.Load(), m.UnavailableRequests.Load()
 	usage.Queries, usage.Throttles = m.QueryCount.Load(), throttles
-	usage.Deduplication, usage.OmittedEventKeys = deduplication, omittedEventKeyCount
+	usage.Deduplication, usage.OmittedEventKeys, usage.DroppedEvents = deduplication, omittedEventKeyCount, m.DroppedEvents.Load()
 	return usage
 }

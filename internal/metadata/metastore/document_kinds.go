@@ -27,10 +27,11 @@ var (
 	AlertStateKind = newDocumentKind("alert_state", "alert_states", 256<<10, 2000)
 	SearchKind     = newDocumentKind("search", "searches", 16<<10, 500)
 	SilenceKind    = newDocumentKind("silence", "silences", 4<<10, 500)
+	RulesKind      = newDocumentKind("rules", "rules", 16<<10, 1)
 )
 
 // documentKinds are counted in a tenant's account, and deleted with the tenant.
-var documentKinds = []DocumentKind{DashboardKind, AlertKind, AlertStateKind, SilenceKind, SearchKind}
+var documentKinds = []DocumentKind{DashboardKind, AlertKind, AlertStateKind, SilenceKind, SearchKind, RulesKind}
 
 // newDocumentKind returns a kind that is written from cluster version 3 on.
 func newDocumentKind(name, pluralName string, maxBytes, maxCount int) DocumentKind {

@@ -24,6 +24,7 @@ type storedTenant struct {
 	Nonce            string        `json:"nonce,omitempty"`
 	IsSuspended      bool          `json:"suspended,omitempty"`
 	DeletionSnapshot int64         `json:"deletion_snapshot,omitempty"`
+	RulesDigest      string        `json:"rules_digest,omitempty"`
 	// These tell a limit that was set from an equal one that follows the event rate.
 	HasExplicitBurst    bool `json:"explicit_burst,omitempty"`
 	HasExplicitByteRate bool `json:"explicit_byte_rate,omitempty"`
@@ -64,6 +65,7 @@ func (s storedTenant) toTenant(id string, createRevision, modRevision int64) ten
 		Nonce:            s.Nonce,
 		IsSuspended:      s.IsSuspended,
 		DeletionSnapshot: s.DeletionSnapshot,
+		RulesDigest:      s.RulesDigest,
 		RetentionHistory: resolveHistory(s.RetentionHistory, modRevision),
 		TableRetentions:  resolveTableHistories(s.TableRetentions, modRevision),
 	}
@@ -153,7 +155,7 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
 	previous, err := decodeTenant(stored)
 	next := newStoredTenant(limits, previous.Nonce)
-	next.IsSuspended, next.DeletionSnapshot = previous.IsSuspended, previous.DeletionSnapshot
+	next.IsSuspended, next.DeletionSnapshot, next.RulesDigest = previous.IsSuspended, previous.DeletionSnapshot, previous.RulesDigest
 	next.RetentionHistory = previous.GetDefaultRetentionPolicy().PlanChange(next.Limits.Retention, limits.Retention != 0)
 	next.TableRetentions = planTableRetentions(&previous, next.Limits.Tables)
 	if previous.Incarnation != uint64(stored.CreateRevision) {

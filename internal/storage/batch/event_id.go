@@ -88,6 +88,9 @@ func (b *Batch) CountEventIDs(field string) (count int) {
 // AppendEventKeys appends the key of each row that has one, in no particular order. The key is specified in
 // docs/formats/claim.md. Its hash is cryptographic, so that no tenant can construct the key of another's event.
 func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
+	if original, _, isPresent := r.readOriginalKeys(keys); isPresent {
+		return original
+	}
 	scopeInput := append(r.Table.AppendIdentity(binary.LittleEndian.AppendUint64(nil, r.Tenant.Incarnation)), byte(len(r.Tenant.ID)))
 	scope := sha256.Sum256(append(append(scopeInput, r.Tenant.ID...), r.EventIDField...))
 	const scopeBytes = 16

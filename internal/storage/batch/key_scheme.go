@@ -54,9 +54,13 @@ type keyedRows struct {
 	idRows, contentRows RowSet
 }
 
-// findKeyedRows returns the rows for which [Record.AppendEventKeys] appends a key.
+// findKeyedRows returns the rows for which [Record.AppendEventKeys] appends a key, without those whose keys a rule has made unrecognizable.
 func (r *Record) findKeyedRows() keyedRows {
 	rows := keyedRows{idScheme: keyScheme{field: r.EventIDField}, contentScheme: keyScheme{ContentKeyField, r.GetIdentity()}, idRows: r.Batch.findEventIDRows(r.EventIDField)}
+	if _, unaltered, isPresent := r.readOriginalKeys(nil); isPresent {
+		rows.idRows, rows.contentRows = rows.idRows.Intersect(unaltered), unaltered
+		return rows
+	}
 	if r.EventIDField != ContentKeyField && !r.HasContentKeys {
 		return rows
 	}

@@ -1,0 +1,124 @@
+package batch
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// originalKeysTag is the member with the event keys that the rows had before the gateway dropped or redacted some.
+const originalKeysTag MemberTag = 9
+
+// ReplaceRows replaces the batch of r by the rows of edited that are not in dropped. edited has the rows of r.Batch, with any values.
+// It returns the number of event keys that remain.
+//
+// Invariant: each event keeps the key that it has in the request as it was sent. So distinct events stay distinct however they are
+// redacted, and a regrouped retry has the same keys under any rules.
+func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
+	newRows, keptCount := make([]int, r.Batch.RowCount), 0
+	for row := range newRows {
+		if newRows[row] = keptCount; !dropped.Contains(row) {
+			keptCount++
+		}
+	}
+	if r.EventIDField != "" {
+		var encoded []byte
+		altered := r.findAlteredIdentities(edited, dropped)
+		for _, key := range r.AppendEventKeys(nil) {
+			if row := int(key.Row); !dropped.Contains(row) {
+				encoded, keyCount = append(appendFlag(appendCount(encoded, newRows[row]), altered.Contains(row)), key.Key[:]...), keyCount+1
+			}
+		}
+		r.Members = r.Members.Append(originalKeysTag, encoded)
+	}
+	if r.Batch = *edited; keptCount == len(newRows) {
+		return keyCount
+	}
+	renumber := func(rows RowSet) (kept RowSet) {
+		for row, newRow := range newRows {
+			if rows.Contains(row) && !dropped.Contains(row) {
+				kept.Add(newRow)
+			}
+		}
+		return kept
+	}
+	r.Batch, r.UntimedRows, r.ContentKeyExcludedRows = *edited.CopyWithoutRows(dropped), renumber(r.UntimedRows), renumber(r.ContentKeyExcludedRows)
+	r.KeyTimes = slices.DeleteFunc(slices.Clone(r.KeyTimes), func(keyTime KeyTime) bool { return dropped.Contains(keyTime.Row) })
+	for index := range r.KeyTimes {
+		r.KeyTimes[index].Row = newRows[r.KeyTimes[index].Row]
+	}
+	return keyCount
+}
+
+// findAlteredIdentities returns the rows whose stored form no longer shows everything that their keys are made of. An equal stored row
+// then proves no duplicate.
+func (r *Record) findAlteredIdentities(edited *Batch, dropped RowSet) (altered RowSet) {
+	keyed := r.findKeyedRows()
+	findChangedRows := func(scheme keyScheme) (changed RowSet) {
+		var before, after []xxh3.Uint128
+		if edited != &r.Batch {
+			before, after = scheme.hashRows(&r.Batch), scheme.hashRows(edited)
+		}
+		for row := range before {
+			if before[row] != after[row] {
+				changed.Add(row)
+			}
+		}
+		return changed
+	}
+	if r.EventIDField != ContentKeyField {
+		altered = findChangedRows(keyed.idScheme)
+	}
+	if len(keyed.contentRows) == 0 {
+		return altered
+	}
+	changed, excludedRows, isAnchorChanged := findChangedRows(keyed.contentScheme), r.getContentKeyExcludedRows(), false
+	if anchorRow := r.Batch.findAnchorRow(excludedRows); anchorRow >= 0 && keyed.contentScheme == wholeEventScheme {
+		for row := range r.Batch.RowCount {
+			isAnchorChanged = isAnchorChanged || (changed.Contains(row) || dropped.Contains(row)) && r.Batch.isInAnchor(row, anchorRow, excludedRows)
+		}
+	}
+	uidRows := r.Batch.FindRecordUIDRows()
+	for row := range r.Batch.RowCount {
+		if !keyed.idRows.Contains(row) && (changed.Contains(row) || isAnchorChanged && !uidRows.Contains(row)) {
+			altered.Add(row)
+		}
+	}
+	return altered
+}
+
+// readOriginalKeys appends the keys that [Record.ReplaceRows] has stored, if it was called. unaltered has the rows that stored files can match.
+func (h *Header) readOriginalKeys(keys []EventKey) (_ []EventKey, unaltered RowSet, isPresent bool) {
+	encoded, isPresent := h.Members.Get(originalKeysTag)
+	for input := (reader{data: encoded}); input.remaining() > 0; {
+		row, isAltered, key := input.readCount(maxBodyBytes), input.readCount(1) == 1, input.readBytes(len(RequestID{}))
+		if input.hasFailed {
+			break
+		}
+		if keys = append(keys, EventKey{Row: uint32(row), Key: RequestID(key)}); !isAltered {
+			unaltered.Add(row)
+		}
+	}
+	return keys, unaltered, isPresent
+}
+
+// TextColumnBuilder builds a column of strings or arrays, one row after another.
+type TextColumnBuilder struct {
+	Column
+	codes map[string]uint32
+}
+
+// NewTextColumnBuilder returns the builder of an empty column.
+func NewTextColumnBuilder(name string, kind Kind) *TextColumnBuilder {
+	return &TextColumnBuilder{Column: Column{Name: name, Kind: kind, Dictionary: Dictionary{Offsets: []uint32{0}}}, codes: map[string]uint32{}}
+}
+
+// AddValue sets row, which follows all earlier ones, to text. That is valid UTF-8, and must not change while b is in use.
+func (b *TextColumnBuilder) AddValue(row uint32, text string) {
+	code, exists := b.codes[text]
+	if !exists {
+		code, b.Dictionary.Data = uint32(len(b.codes)), append(b.Dictionary.Data, text...)
+		b.codes[text], b.Dictionary.Offsets = code, append(b.Dictionary.Offsets, uint32(len(b.Dictionary.Data)))
+	}
+	b.Rows, b.Codes = append(b.Rows, row), append(b.Codes, code)
+}

@@ -1,0 +1,42 @@
+package batch
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newRecordOfUsers has six timed events with distinct values of "id" and "user".
+func newRecordOfUsers(eventIDField string, formatUser func(row int) string) *Record {
+	events := make([]Event, 6)
+	for row := range events {
+		events[row] = Event{Time: 1e18 + int64(row+1), Fields: map[string]any{"id": int64(row), "user": formatUser(row)}}
+	}
+	return &Record{Header: Header{EventIDField: eventIDField, ReceiptTime: 2e18, KeyTimes: []KeyTime{{Row: 4, UnixNanos: 7}}}, Batch: *FromEvents(events)}
+}
+
+func TestEventsKeepTheirKeysWhenOthersAreDroppedAndTheyAreRedacted(t *testing.T) {
+	formatUser := func(row int) string { return fmt.Sprint("user", row) }
+	// Only rows whose stored values still make up their keys may be matched in stored files.
+	for eventIDField, expectedMatchCount := range map[string]int{"id": 5, "user": 0, ContentKeyField: 0} {
+		record := newRecordOfUsers(eventIDField, formatUser)
+		expected := slices.DeleteFunc(record.AppendEventKeys(nil), func(key EventKey) bool { return key.Row == 0 })
+		for index := range expected {
+			expected[index].Row--
+		}
+		require.Equal(t, 5, record.ReplaceRows(&newRecordOfUsers("", func(int) string { return "[redacted]" }).Batch, RowSet{1}))
+
+		var decoded Record
+		require.NoError(t, decoded.Decode(AppendRecord(nil, record.Header, &record.Batch)))
+		require.Equal(t, expected, decoded.AppendEventKeys(nil), eventIDField)
+		require.Equal(t, []KeyTime{{Row: 3, UnixNanos: 7}}, decoded.KeyTimes)
+		require.Len(t, new(EventMatcher).AddRecord(&decoded, ReceiptBounds{}), expectedMatchCount, eventIDField)
+	}
+	for droppedRow, expectedMatchCount := range map[int]int{1: 0, 5: 5} { // The first three rows are the anchor of the content keys.
+		record := newRecordOfUsers(ContentKeyField, formatUser)
+		record.ReplaceRows(&record.Batch, RowSet{1 << droppedRow})
+		require.Len(t, new(EventMatcher).AddRecord(record, ReceiptBounds{}), expectedMatchCount)
+	}
+}
