@@ -12,6 +12,7 @@ import (
 	"math"
 
 	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/exec/sort"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
@@ -115,7 +116,18 @@ func (e *Executor) Merge(partial queryresult.Partial) error {
 		return nil
 	}
 	e.hasInput = true
-	return e.runtime.Run(4*int(partial.ComputeSize()), func(w *vector.Workspace) { e.getState().Merge(w, partial) })
+	return e.runtime.Run(4*int(partial.ComputeSize()), func(w *vector.Workspace) {
+		if !codec.HasCompressedPiece(partial) {
+			e.getState().Merge(w, partial)
+			return
+		}
+		for _, piece := range partial {
+			piece, err := codec.DecompressPiece(piece)
+			vector.AbortOnError(err)
+			w.Meter.Charge(len(piece))
+			e.getState().Merge(w, queryresult.Partial{piece})
+		}
+	})
 }
 
 // scanState is what an executor accumulates while it scans.

@@ -363,10 +363,10 @@ func (t *tenantWindows) getUsage() float64 { return float64(t.size) / t.getWeigh
 func (t *tenantWindows) getWeight() float64 { return cmp.Or(t.tenant.Limits.Weight, 1) }
 
 // getMaxLeafBytesLocked returns the size below which the leaves of w should stay. They can reach twice that before they are merged,
-// and the rollups come on top. In a store that is nearly full, a tenant over its share gets wider leaves before any is evicted.
+// and the rollups come on top. In a store that is half full, a tenant over its share gets wider leaves before any is evicted.
 func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 	maxBytes := s.capacity / windowSizeDivisor / 4
-	if s.size-s.keptRowBytes < s.capacity/4*3 {
+	if s.size-s.keptRowBytes < s.capacity/2 {
 		return maxBytes
 	}
 	var totalWeight float64
@@ -381,8 +381,9 @@ func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 			repeatedBytes, repeatedCount = repeatedBytes+other.size-other.keptRowBytes, repeatedCount+1
 		}
 	}
-	if share := int64(float64(s.capacity) * w.owner.getWeight() / max(totalWeight, w.owner.getWeight())); repeatedBytes > share {
-		return min(maxBytes, share/repeatedCount/2)
+	// The rest of the capacity is for leaves that are not merged yet, new windows and kept rows.
+	if share := int64(float64(s.capacity/2) * w.owner.getWeight() / max(totalWeight, w.owner.getWeight())); repeatedBytes > share {
+		return min(maxBytes, share/repeatedCount)
 	}
 	return maxBytes
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -159,7 +160,10 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 			set.addRollups()
 		}
 	}
-	return isComplete, u.mergeSlices(ctx)
+	if err := u.mergeSlices(ctx); err != nil {
+		return false, err
+	}
+	return isComplete, u.compressLeaves(ctx)
 }
 
 // listChanges lists the files of gaps and the commits. If those do not suffice, it removes the invalid parts of u.set and lists
@@ -309,6 +313,32 @@ func (u *update) mergeSlices(ctx context.Context) error {
 				return err
 			}
 			*merged = newSlice(merged.Slice)
+		}
+		return nil
+	})
+}
+
+// compressLeaves compresses the leaves before the last, which still grows. Refreshes read the rollups in their place.
+func (u *update) compressLeaves(ctx context.Context) error {
+	var due []*slice
+	for index := range max(len(u.set.leaves)-1, 0) {
+		if leaf := &u.set.leaves[index]; slices.ContainsFunc(leaf.Partial, codec.IsCompressible) && !u.set.keepsRows(leaf) {
+			due = append(due, leaf)
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	return u.compute(ctx, func(thread *worker.Thread) error {
+		for _, leaf := range due {
+			leaf.Partial = slices.Clone(leaf.Partial)
+			for index, piece := range leaf.Partial {
+				if err := thread.Yield(); err != nil {
+					return err
+				} else if codec.IsCompressible(piece) {
+					leaf.Partial[index] = codec.CompressPiece(piece)
+				}
+			}
 		}
 		return nil
 	})

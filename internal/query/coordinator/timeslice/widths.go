@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A window gets minLeafCount leaves, which gives the usual ones the buckets of their charts. If its start is aligned to narrower
-	// cells, it gets those instead, provided that they fit in targetLeafBytes and maxLeafCount: a day then has its minutes.
-	targetLeafBytes            = 1 << 20
-	minLeafCount, maxLeafCount = 100, 1500
+	// A window gets usualLeafCount leaves, which gives the usual ones the buckets of their charts, or as few as minLeafCount if they
+	// would exceed usualLeafBytes. If its start is aligned to narrower cells, it gets those instead, which it never has to divide,
+	// provided that there are at most usualLeafCount, or that they fit in alignedLeafBytes and maxLeafCount: a day then has its minutes.
+	usualLeafBytes, alignedLeafBytes           = 384 << 10, 1 << 20
+	minLeafCount, usualLeafCount, maxLeafCount = 16, 100, 1500
 	// minLookahead is how far ahead of a sliding start the leaves are narrow. It exceeds the age of a checkpoint.
 	minLookahead = int64(2 * time.Minute)
 )
@@ -70,13 +71,13 @@ type resolution struct {
 func chooseResolution(set *sliceSet, bounds, fileBounds plan.TimeRange, maxBytes int64) resolution {
 	keptCount, keptBytes := set.measureKeptRows()
 	leafBytes := max((sumSliceSizes(set.leaves)-keptBytes)/int64(max(len(set.leaves)-keptCount, 1)), 1)
-	maxCount := int(max(min(maxBytes/leafBytes, max(targetLeafBytes/leafBytes, minLeafCount), maxLeafCount), 4))
+	maxCount := int(max(min(maxBytes/leafBytes, max(alignedLeafBytes/leafBytes, usualLeafCount), maxLeafCount), 4))
 	occupied := fileBounds.Intersect(bounds)
 	if now := time.Now().UnixNano(); now > occupied.Min {
 		occupied.Max = min(occupied.Max, now) // A few events with a wrong clock would otherwise widen every cell.
 	}
 	occupied.Max = max(occupied.Max, occupied.Min)
-	r := resolution{bounds: bounds, leafCount: min(maxCount, minLeafCount)}
+	r := resolution{bounds: bounds, leafCount: min(maxCount, usualLeafCount, int(max(usualLeafBytes/leafBytes, minLeafCount)))}
 	if r.width = chooseWidth(occupied, r.leafCount); set.alignment < r.width && set.alignment >= chooseWidth(occupied, maxCount) {
 		r.width, r.leafCount = set.alignment, maxCount
 	}
