@@ -72,10 +72,18 @@ func TestDashboardSurvivesItsWorkersAndFollowsRetention(t *testing.T) {
 	// The spans of the checkpoint can have two snapshots, and a new file is scanned for each.
 	require.LessOrEqual(t, refreshPanel(612), int64(2*(5+7)), "the new workers resume from the checkpoint")
 
+	ingestEvents(3, 0)
+	require.LessOrEqual(t, refreshPanel(615), int64(2*(3+7)))
+	ingestEvents(1, 0)
+	for _, node := range cluster.ListNodes("catalog") {
+		cluster.SignalNode(node.Name, syscall.SIGKILL)
+	}
+	require.LessOrEqual(t, refreshPanel(616), int64(2*(1+3)), "new catalogs rebuild the table's history")
+
 	for _, step := range []struct {
 		retention  string
 		eventCount int
-	}{{"1s", 0}, {"1d", 612}} {
+	}{{"1s", 0}, {"1d", 616}} {
 		output, err := runAdminCommand(t, cluster, "tenant", "update", "acme", "retention="+step.retention, "--yes")
 		require.NoError(t, err, output)
 		refreshPanel(step.eventCount)

@@ -24,7 +24,8 @@ const (
 	historyFetchTimeout = time.Second
 )
 
-// tableEpochs holds the history of each table since minEpoch. It exists only in memory.
+// tableEpochs holds the history of each table since minEpoch. It exists only in memory. A starting catalog takes it from another,
+// or else rebuilds the last minutes from the metastore's history.
 //
 // Invariant: every change to a table's events after its epoch is a writer's commit, or is covered by one of its expiries.
 type tableEpochs struct {
@@ -153,4 +154,27 @@ func (x *Index) inheritHistories(inherited *catalogclient.TableHistories) {
 	for _, table := range inherited.Tables {
 		x.epochs.histories[table.Stream] = table.History
 	}
+}
+
+func (x *Index) getMinEpoch() int64 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.epochs.minEpoch
+}
+
+// prependHistories adds earlier, of which it takes ownership, so that a restart of all catalogs invalidates no recent derived state.
+// REQUIRES: earlier covers the snapshot of the last Reset.
+func (x *Index) prependHistories(earlier tableEpochs) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if earlier.minEpoch >= x.epochs.minEpoch {
+		return
+	}
+	for stream, history := range x.epochs.histories {
+		earlier.advance(stream, history.Epoch)
+		for _, expiry := range history.Expiries {
+			earlier.recordExpiry(stream, expiry.Snapshot, expiry.NewestRevision)
+		}
+	}
+	x.epochs = earlier
 }

@@ -31,6 +31,7 @@ const (
 type Source interface {
 	ReadSnapshot(ctx context.Context) (int64, error)
 	ScanEntries(ctx context.Context) (*packmeta.EntryUpdate, error)
+	ScanEntriesAt(ctx context.Context, revision int64) (*packmeta.EntryUpdate, error)
 	ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdate, error)
 	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error

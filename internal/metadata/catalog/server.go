@@ -105,6 +105,9 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 	job := s.newLoadJob(request.Tenant)
 	loadContext, cancel := context.WithTimeout(ctx, sectionLoadTimeout)
 	defer cancel()
+	if request.AfterSnapshot > 0 && request.AllowIncomplete {
+		s.replica.waitForReplay(loadContext, request.AfterSnapshot)
+	}
 	sealed, err := s.replica.loadSections(loadContext, job, func() []sectionRef {
 		selected = s.replica.selectFiles(request)
 		return selectSections(selected.sections, request.Start, request.End)
@@ -124,7 +127,7 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
 			"the newest known snapshot is %d, but it has events that a deletion at snapshot %d hides", selected.header.Snapshot, owner.DeletionSnapshot)
 	}
-	if selected.header.IsIncomplete && selected.isReplayPending && !request.AllowIncomplete {
+	if selected.header.IsIncomplete && selected.isReplayPending && (!request.AllowIncomplete || request.AfterSnapshot < selected.header.History.Epoch) {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
 	}
 	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {

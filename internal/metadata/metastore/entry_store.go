@@ -23,20 +23,26 @@ func (c EntryStore) ReadSnapshot(ctx context.Context) (int64, error) {
 	return response.Kvs[0].ModRevision, nil
 }
 
-// ScanEntries returns all entries at one linearizable revision. It divides them among the members by the first digit of the
-// object's name, because one member reads only about 100,000 per second.
+// ScanEntries returns all entries at one linearizable revision.
 func (c EntryStore) ScanEntries(ctx context.Context) (*packmeta.EntryUpdate, error) {
+	revision, err := c.ReadRevision(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("scan entries: %w", err)
+	}
+	return c.ScanEntriesAt(ctx, revision)
+}
+
+// ScanEntriesAt returns all entries at a revision that is retained. It divides them among the members by the first digit of the
+// object's name, because one member reads only about 100,000 per second.
+func (c EntryStore) ScanEntriesAt(ctx context.Context, revision int64) (*packmeta.EntryUpdate, error) {
 	bounds := []string{schema.EntryPrefix}
 	for digit := 1; digit < 16; digit++ {
 		bounds = append(bounds, fmt.Sprintf("%s%s%x", schema.EntryPrefix, packmeta.PackObjectPrefix, digit))
 	}
 	parts := make([]entryUpdateBuilder, len(bounds))
-	revision, err := c.ReadRevision(ctx)
-	if err == nil {
-		err = c.etcd.ScanRanges(ctx, append(bounds, clientv3.GetPrefixRangeEnd(schema.EntryPrefix)), revision, func(index int, results []*mvccpb.KeyValue) error {
-			return parts[index].addKeyValues(results)
-		})
-	}
+	err := c.etcd.ScanRanges(ctx, append(bounds, clientv3.GetPrefixRangeEnd(schema.EntryPrefix)), revision, func(index int, results []*mvccpb.KeyValue) error {
+		return parts[index].addKeyValues(results)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("scan entries: %w", err)
 	}

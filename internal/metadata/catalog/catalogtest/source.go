@@ -65,6 +65,11 @@ func (s *FakeSource) ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdat
 	return s.ScanEntries(ctx)
 }
 
+// ScanEntriesAt returns no entry.
+func (s *FakeSource) ScanEntriesAt(_ context.Context, revision int64) (*packmeta.EntryUpdate, error) {
+	return &packmeta.EntryUpdate{Snapshot: revision}, nil
+}
+
 // ScanEntries returns one pack with one segment.
 func (s *FakeSource) ScanEntries(context.Context) (*packmeta.EntryUpdate, error) {
 	pack := NewPack(1, 0)
