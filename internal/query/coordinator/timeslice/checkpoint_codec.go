@@ -19,7 +19,7 @@ import (
 
 // docs/formats/slices.md describes the format.
 const (
-	checkpointVersion      = 1
+	checkpointVersion      = 2
 	checksumSize           = 4
 	compressionWindowBytes = 256 << 10
 )
@@ -40,9 +40,16 @@ type storedWindow struct {
 	UsedAt, UpdatedAt int64
 	Cutoff            *int64
 	FieldBounds       map[int][2]int64
-	// Each span is its bounds, width and snapshot.
-	Spans  [][4]int64
-	Leaves []storedLeaf
+	RowsPerSecond     float64
+	Spans             []storedSpan
+	Leaves            []storedLeaf
+}
+
+type storedSpan struct {
+	_               struct{} `cbor:",toarray"`
+	Bounds          [2]int64
+	Width, Snapshot int64
+	KeepsRows       bool
 }
 
 type storedLeaf struct {
@@ -72,15 +79,15 @@ func loadRange(stored [2]int64) plan.TimeRange { return plan.TimeRange{Min: stor
 func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
 	body := storedCheckpoint{Identity: identity}
 	for _, w := range windows {
-		w.set = w.set.withoutKeptRows() // They are large, and the start soon passes them.
 		stored := storedWindow{
 			Key: w.key, Bounds: storeRange(w.bounds), UsedAt: w.usedAt.UnixNano(), UpdatedAt: w.set.updatedAt, Cutoff: w.set.cutoff, FieldBounds: map[int][2]int64{},
+			RowsPerSecond: w.set.rowsPerSecond,
 		}
 		for index, bounds := range w.set.fieldBounds {
 			stored.FieldBounds[index] = storeRange(bounds)
 		}
 		for _, covered := range w.set.spans {
-			stored.Spans = append(stored.Spans, [4]int64{covered.Min, covered.Max, covered.Width, covered.Snapshot})
+			stored.Spans = append(stored.Spans, storedSpan{Bounds: storeRange(covered.TimeRange), Width: covered.Width, Snapshot: covered.Snapshot, KeepsRows: covered.KeepsRows})
 		}
 		for _, leaf := range w.set.leaves {
 			pieces := make([][]byte, len(leaf.Partial))
@@ -125,12 +132,12 @@ func decodeCheckpoint(data []byte, identity string) (windows []savedWindow, err 
 		return nil, err
 	}
 	for _, stored := range body.Windows {
-		set := &sliceSet{updatedAt: stored.UpdatedAt, cutoff: stored.Cutoff, fieldBounds: map[int]plan.TimeRange{}}
+		set := &sliceSet{updatedAt: stored.UpdatedAt, cutoff: stored.Cutoff, rowsPerSecond: stored.RowsPerSecond, fieldBounds: map[int]plan.TimeRange{}}
 		for index, bounds := range stored.FieldBounds {
 			set.fieldBounds[index] = loadRange(bounds)
 		}
 		for _, covered := range stored.Spans {
-			set.spans = append(set.spans, span{plan.GridSpan{TimeRange: loadRange([2]int64(covered[:2])), Width: covered[2]}, covered[3]})
+			set.spans = append(set.spans, span{plan.GridSpan{TimeRange: loadRange(covered.Bounds), Width: covered.Width, KeepsRows: covered.KeepsRows}, covered.Snapshot})
 		}
 		for _, leaf := range stored.Leaves {
 			partial := make(queryresult.Partial, len(leaf.Pieces))

@@ -261,8 +261,8 @@ func (t *tenantWindows) listSavedWindows() (windows []savedWindow) {
 		if oldestSnapshot, _ := w.set.getSnapshots(); oldestSnapshot < t.tenant.DeletionSnapshot {
 			continue
 		}
-		if w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size-w.keptRowBytes <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
-			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size-w.keptRowBytes
+		if w.isRepeated && len(w.set.fieldBounds) > 0 && size+w.size <= maxCheckpointBytes && time.Since(w.usedAt) <= checkpoint.MaxAge {
+			windows, size = append(windows, savedWindow{key: w.key, bounds: w.bounds, usedAt: w.usedAt, set: w.set}), size+w.size
 		}
 	}
 	return windows

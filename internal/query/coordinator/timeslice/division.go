@@ -32,7 +32,7 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	if shared.division != nil || shared.element == nil || shared.owner.divisionCount >= maxDivisionCount {
 		return
 	}
-	cell, exists := w.chooseDivisionLocked(finished)
+	cell, exists := chooseDivision(finished)
 	if !exists {
 		return
 	}
@@ -57,15 +57,15 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	}()
 }
 
-// chooseDivisionLocked returns the range that is due for a division, with its new cells.
-func (w *Window) chooseDivisionLocked(finished *update) (cell plan.GridSpan, exists bool) {
+// chooseDivision returns the range that is due for a division, with its new cells.
+func chooseDivision(finished *update) (cell plan.GridSpan, exists bool) {
 	set, start := finished.set, finished.bounds.Min
-	if cell, exists = findSeedToDivide(set, finished.bounds); exists || w.startMove <= 0 {
+	if cell, exists = findSeedToDivide(set, finished.bounds); exists || finished.startMove <= 0 {
 		return cell, exists
 	}
-	keptDuration := w.getKeptDurationLocked(finished)
+	keptDuration := finished.getKeptDuration()
 	if keptDuration > 0 {
-		if cell, exists = set.findRowsToKeep(start, w.getKeptLead(), keptDuration); exists {
+		if cell, exists = set.findRowsToKeep(start, max(finished.getMinKeptDuration(), min(keptDuration/2, checkpointLead)), keptDuration); exists {
 			return cell, true
 		}
 	}

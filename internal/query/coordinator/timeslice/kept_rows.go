@@ -13,8 +13,9 @@ import (
 const (
 	// maxKeptDuration bounds the times that one division keeps. It exceeds a cell of 5 minutes.
 	maxKeptDuration = int64(6 * time.Minute)
-	// The next division starts when the kept rows last for fewer than keptMoveCount moves of the start, or for less than minKeptLead.
-	keptMoveCount, minKeptLead = 3, int64(30 * time.Second)
+	// Rows are kept if they last for keptMoveCount moves of the start, and for minKeptDuration. The next division starts that long
+	// before they end or, if they last for twice as long, checkpointLead before. A new worker then finds them in the checkpoint.
+	keptMoveCount, minKeptDuration, checkpointLead = 3, int64(30 * time.Second), int64(100 * time.Second)
 	// minBytesPerRow is what a row of the table is assumed to take, unless the plan's rows have taken more. So the usual panels of a
 	// dashboard keep equal ranges, and share the scans for them.
 	minBytesPerRow = 12
@@ -62,27 +63,47 @@ func (s *sliceSet) withoutKeptRows() *sliceSet {
 	return result
 }
 
-// getKeptDurationLocked returns how many nanoseconds of rows a division may keep for the window, or 0 if they would not last.
-// Kept rows use only the capacity that slices leave, and tenants share its last quarter equally.
-func (w *Window) getKeptDurationLocked(finished *update) int64 {
-	s, shared, set := w.store, w.window, finished.set
-	if set.alignment >= widths[0] || set.rowsPerSecond == 0 || finished.Plan.ListInputFields() == nil {
-		return 0
-	}
+// getKeptRowLimitLocked returns the number of the table's rows whose matches w may keep at once. Kept rows use only the capacity that
+// slices leave, and once that is short, tenants share it equally.
+func (s *Store) getKeptRowLimitLocked(w *window) float64 {
 	budget := s.capacity / rowBudgetDivisor
 	if limit := s.capacity / 4 * 3; s.size >= limit {
-		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(len(s.tenants)*shared.owner.byUse.Len()))
+		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(len(s.tenants)*w.owner.byUse.Len(), 1)))
 	}
-	seconds := float64(budget) / max(shared.bytesPerRow, minBytesPerRow) / set.rowsPerSecond
-	duration := min(int64(min(seconds*float64(time.Second), float64(maxKeptDuration))), clipToPast(finished.bounds, time.Now())/3)
-	if duration < w.getKeptLead() {
+	return float64(budget) / max(w.bytesPerRow, minBytesPerRow)
+}
+
+// getKeptDuration returns how many nanoseconds of rows to keep at once, or 0 if they would not last for keptMoveCount refreshes.
+func (u *update) getKeptDuration() int64 {
+	set := u.set
+	if set.alignment >= widths[0] || set.rowsPerSecond == 0 || u.keptRowLimit <= 0 || u.Plan.ListInputFields() == nil {
+		return 0
+	}
+	duration := min(int64(min(u.keptRowLimit/set.rowsPerSecond*float64(time.Second), float64(maxKeptDuration))), clipToPast(u.bounds, time.Now())/3)
+	if duration < u.getMinKeptDuration() {
 		return 0
 	}
 	return duration
 }
 
-func (w *Window) getKeptLead() int64 {
-	return max(keptMoveCount*min(w.startMove, maxKeptDuration), minKeptLead)
+func (u *update) getMinKeptDuration() int64 {
+	return max(keptMoveCount*min(u.startMove, maxKeptDuration), minKeptDuration)
+}
+
+// divideGap returns the spans that cover gap. A long gap at a start that is likely to slide begins with kept rows.
+func (u *update) divideGap(gap plan.TimeRange) plan.Grid {
+	if u.width != 0 {
+		return plan.Grid{{TimeRange: gap, Width: u.width, KeepsRows: u.keepsRows}}
+	}
+	r := u.resolution
+	if gap.Min == u.bounds.Min && isLikelyToSlide(u.bounds, time.Now()) {
+		if duration := u.getKeptDuration(); duration > 0 && getDuration(gap) > 2*uint64(duration) {
+			r.bounds.Min = getAlignedCell(gap.Min+duration, widths[0]).Min
+			kept := plan.GridSpan{TimeRange: plan.TimeRange{Min: gap.Min, Max: r.bounds.Min - 1}, Width: widths[0], KeepsRows: true}
+			return append(plan.Grid{kept}, r.divideGap(u.set, plan.TimeRange{Min: r.bounds.Min, Max: gap.Max})...)
+		}
+	}
+	return r.divideGap(u.set, gap)
 }
 
 // findRowsToKeep returns the cells, of up to duration in all, that follow the kept rows, unless those extend lead beyond start.

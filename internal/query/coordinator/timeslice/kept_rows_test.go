@@ -15,11 +15,12 @@ func TestUnalignedRefreshScansOnlyNewRows(t *testing.T) {
 			x.commitEvents(100, 0, window)
 			x.commitEvents(3000, window-15*time.Minute, window+time.Minute)
 			x.delayListings()
+			time.Sleep(time.Millisecond) // The simulated clock starts at an aligned time.
 			layout := panel{window: window, bucket: 1}
 			for step := range 60 {
 				responses := x.checkDashboard(newDashboardRequests(layout, panelStatements[:6]))
 				for index, response := range responses {
-					if step >= 2 {
+					if step > 0 {
 						require.LessOrEqual(x.t, int(response.Stats.Scan.RowsScanned), 2*8, "step %d of %s over %v", step, panelStatements[index], window)
 					}
 				}
@@ -68,5 +69,24 @@ func TestKeptRowsThatExceedTheirBudgetLeaveTheSlices(t *testing.T) {
 			readlessCount += 1 - int(stats.FilesScanned)
 		}
 		require.Greater(x.t, readlessCount, 20, "later divisions keep shorter ranges")
+	})
+}
+
+func TestNewWorkersFindKeptRowsInTheCheckpoint(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitEvents(3000, 30*time.Minute, 61*time.Minute)
+		x.delayListings()
+		time.Sleep(time.Millisecond) // The simulated clock starts at an aligned time.
+		layout := panel{window: time.Hour, bucket: 1}
+		for step := range 100 {
+			if step%13 == 12 {
+				x.replaceWorkers()
+			}
+			for _, response := range x.checkDashboard(newDashboardRequests(layout, panelStatements[:3])) {
+				require.True(x.t, step == 0 || response.Stats.Scan.RowsScanned < 100, "step %d scanned %d rows", step, response.Stats.Scan.RowsScanned)
+			}
+			time.Sleep(10*time.Second + time.Duration(x.random.IntN(1e8)))
+			x.commitEvents(5, time.Second, 9*time.Second)
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
@@ -46,6 +47,9 @@ type update struct {
 	bounds plan.TimeRange
 	// maxLeafBytes is the size that the leaves should stay below.
 	maxLeafBytes int64
+	// keptRowLimit is from Store.getKeptRowLimitLocked, and startMove from the Window.
+	keptRowLimit float64
+	startMove    int64
 	// width, if not 0, is that of all new cells, and keepsRows their plan.GridSpan.KeepsRows.
 	width     int64
 	keepsRows bool
@@ -90,6 +94,8 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, worker.CodeCorruptFile)) && !u.ignoresCommits:
 			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
 			u.ignoresCommits = true
+		case apierror.HasCode(err, queryclient.CodeMemoryLimit) && slices.ContainsFunc(u.set.spans, func(s span) bool { return s.KeepsRows }) && u.keptRowLimit > 0:
+			u.keptRowLimit = 0
 		default:
 			u.set = previous
 			return false, err
@@ -120,7 +126,8 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 
 	gaps := set.listGaps(u.bounds)
 	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
-		set.rowsPerSecond = estimateRowCount(files.Files, gaps[0]) / (float64(getDuration(gaps[0])) + 1) * float64(time.Second)
+		head := plan.TimeRange{Min: gaps[0].Min, Max: min(gaps[0].Max, addSaturating(gaps[0].Min, maxKeptDuration))}
+		set.rowsPerSecond = estimateRowCount(files.Files, head) / (float64(getDuration(head)) + 1) * float64(time.Second)
 	}
 	stepStart := int64(math.MinInt64)
 	if len(set.spans) == 0 || sumPastDurations(gaps) > maxRefreshGap {
@@ -129,11 +136,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	isComplete = stepStart == math.MinInt64
 	var gapGrid plan.Grid
 	for _, gap := range gaps {
-		divided := plan.Grid{{TimeRange: gap, Width: u.width, KeepsRows: u.keepsRows}}
-		if u.width == 0 {
-			divided = u.resolution.divideGap(set, gap)
-		}
-		for _, part := range divided {
+		for _, part := range u.divideGap(gap) {
 			if part.Min = max(part.Min, stepStart); part.Min <= part.Max {
 				gapGrid = append(gapGrid, part)
 			}
