@@ -161,3 +161,23 @@ func TestAlertsAreDeliveredThroughKillsPausesAndALostQuorum(t *testing.T) {
 		assert.Greater(t, len(a.windows), 2*3, "the events span at least four windows")
 	}
 }
+
+func TestAlertsOfAGatewayThatReachesNoQueryWorker(t *testing.T) {
+	h := startHarness(t, options{})
+	receiver := notifytest.Start(t)
+	defer h.partitionNetwork([]string{"gateway-0"}, h.listNames("query-worker"), allPackets)()
+	const tenantCount = 8
+	for index := range tenantCount {
+		_, err := h.Admin.WithToken(h.CreateTenant(fmt.Sprint("alerted-", index), nil)).PutAlert(t.Context(), api.AlertRule{
+			ID: "silent", Title: "No events", SQL: "SELECT count(*) AS n FROM logs HAVING n = 0", AlertDestination: api.AlertDestination{Webhook: receiver.URL},
+		})
+		require.NoError(t, err)
+	}
+	h.waitUntil("every rule has fired", func(context.Context) error {
+		if count := len(receiver.List()); count != tenantCount {
+			return fmt.Errorf("the webhook has %d notifications", count)
+		}
+		return nil
+	})
+	require.Positive(t, h.readMetric("zorvane_alert_notifications_total", "gateway-0"))
+}

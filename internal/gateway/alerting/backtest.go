@@ -35,7 +35,7 @@ func (e *Evaluator) RunTest(ctx context.Context, owner *tenant.Tenant, rule *Rul
 			maxTestWindowCount, tenant.Duration(maxTestWindowCount*maxStep))
 	}
 	var passed watermark
-	if err := passed.advance(ctx, e.Query, owner); err != nil && passed.time.Before(last) {
+	if err := passed.advance(ctx, e.runQuery, owner); err != nil && passed.time.Before(last) {
 		return nil, err
 	}
 	timeout := owner.Limits.QueryTimeout

@@ -102,7 +102,7 @@ func (s *shard) getResumeTime(tenantID string) time.Time {
 	return s.progress.Time
 }
 
-// New returns the evaluator of the gateway n, and adds the procedure that gateways call on each other to n.Mux.
+// New returns the evaluator of the gateway n, and adds the procedures that gateways call on each other to n.Mux.
 func New(n *node.Node, config Config, dependencies Dependencies) *Evaluator {
 	e := &Evaluator{
 		Dependencies: dependencies, node: n, guard: notify.NewGuard(config.AllowedNetworks), stopFollowers: func() {},
@@ -110,6 +110,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Evaluator {
 	}
 	e.sender, e.metrics = notify.NewSender(e.guard), newMetrics(n.Metrics, e)
 	getStatuses.Handle(n.Mux, e.serveStatuses)
+	relayQuery.Handle(n.Mux, e.serveRelayedQuery)
 	return e
 }
 

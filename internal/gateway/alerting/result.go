@@ -11,18 +11,12 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
-	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-const (
-	// maxResultBytes bounds the JSON of one result.
-	maxResultBytes = 4 << 20
-	// maxTextBytes bounds a label or a value.
-	maxTextBytes = 256
-)
+// maxTextBytes bounds a label or a value.
+const maxTextBytes = 256
 
 // row is one row of a result.
 type row struct {
@@ -40,16 +34,11 @@ type result struct {
 
 // queryWindow runs rule over the window that ends at end, on a snapshot of at least minSnapshot.
 func (e *Evaluator) queryWindow(ctx context.Context, owner *tenant.Tenant, rule *Rule, end time.Time, minSnapshot int64) (*result, error) {
-	request := &queryclient.Request{Tenant: *owner, AllowedTables: rule.KeyTables, Query: newQuery(&rule.AlertRule, end), MinSnapshot: minSnapshot}
-	reserve, release := e.OpenReplyMemory(owner)
+	reserve, release := e.openResultMemory(owner)
 	defer release()
-	request.ReserveResponse = func(byteCount int) error {
-		if byteCount > maxResultBytes {
-			return apierror.New(apierror.Invalid, rpc.CodeResultTooLarge, "the result has %d bytes, and that of a rule may have %d: group by fewer values, or add a LIMIT", byteCount, maxResultBytes)
-		}
-		return reserve(byteCount)
-	}
-	response, err := e.Query(ctx, request)
+	response, err := e.runQuery(ctx, &queryclient.Request{
+		Tenant: *owner, AllowedTables: rule.KeyTables, Query: newQuery(&rule.AlertRule, end), MinSnapshot: minSnapshot, ReserveResponse: reserve,
+	})
 	if err != nil {
 		return nil, err
 	}

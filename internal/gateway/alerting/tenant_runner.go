@@ -87,7 +87,7 @@ func (t *tenantRunner) evaluateWindow(ctx context.Context, rule *Rule, end, inst
 	if owner.IsSuspended {
 		return nil, apierror.New(apierror.Unavailable, "tenant_suspended", "tenant %q is suspended", owner.ID)
 	}
-	snapshot, err := t.watermark.waitUntil(ctx, instant, func() error { return t.watermark.advance(t.lifetime, t.Query, owner) })
+	snapshot, err := t.watermark.waitUntil(ctx, instant, func() error { return t.watermark.advance(t.lifetime, t.runQuery, owner) })
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, apierror.From(err).Code, "acknowledged events may be missing: %v", err)
 	}
