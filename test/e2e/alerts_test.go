@@ -109,7 +109,7 @@ func TestAlerts(t *testing.T) {
 	defer scenarios.Wait()
 	for id, runScenario := range map[string]func(*alertingTenant){
 		"webhook": testWebhook, "pending": testPendingAndFailingRule, "alertmanager": testAlertmanager, "tables": testLimitedKeys,
-		"commands": testAlertCommands, "deleted-tenant": testDeletedTenant,
+		"commands": testAlertCommands, "deleted-tenant": testDeletedTenant, "deleted-events": testDeletedEvents,
 	} {
 		scenarios.Go(func() {
 			t.Run(id, func(t *testing.T) {
@@ -263,11 +263,33 @@ func testAlertCommands(a *alertingTenant) {
 	require.NotContains(t, a.runCommand("", "list"), "errors")
 }
 
+func testDeletedEvents(a *alertingTenant) {
+	a.ingestErrors("secret", time.Minute)
+	a.ingestErrors("kept", time.Minute)
+	rule := a.newRule(time.Hour)
+	rule.Every = tenant.Duration(30 * time.Second)
+	a.putRule(rule)
+	a.waitForNotifications("secret firing", "kept firing")
+	_, err := a.createClient(tenant.ScopeAdmin).DeleteEvents(a.t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Where: "service = 'secret'"}})
+	require.NoError(a.t, err)
+	history, err := a.GetAlertHistory(a.t.Context(), "errors")
+	require.NoError(a.t, err)
+	require.NotContains(a.t, fmt.Sprint(history), "secret")
+
+	a.waitForNotifications("secret firing", "kept firing", "secret resolved")
+	history, err = a.GetAlertHistory(a.t.Context(), "errors")
+	require.NoError(a.t, err)
+	require.Len(a.t, history.Instances, 2)
+	for _, instance := range history.Instances {
+		require.Equal(a.t, instance.State == api.AlertResolved, instance.IsErased)
+	}
+}
+
 func testDeletedTenant(a *alertingTenant) {
 	a.ingestErrors("old", time.Minute)
 	a.receiver.IsDead.Store(true)
 	a.putRule(a.newRule(time.Hour))
-	require.Equal(a.t, 1, a.waitForState(api.AlertFiring).UndeliveredCount)
+	require.Equal(a.t, "waiting", a.waitForState(api.AlertFiring).Instances[0].Notification)
 	_, err := a.cluster.Admin.DeleteTenant(a.t.Context(), a.id)
 	require.NoError(a.t, err)
 

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -135,16 +136,17 @@ func (r *ruleRunner) runDeliveries() {
 		t.mutex.Lock()
 		state, silences := r.state, t.silences
 		if r.isDelivering = state.hasDeliveries(); !r.isDelivering {
-			r.deliveryErr = nil
+			r.undeliveredCount, r.deliveryErr = 0, nil
 			t.mutex.Unlock()
 			return
 		}
 		t.mutex.Unlock()
 		destination, wait := state.Notifier.AlertDestination, silencePollInterval
 		resends := destination.Alertmanager != "" && time.Since(resentAt) >= resendInterval
+		planned := r.planDeliveries(&state, silences, resends)
 		if destination == failedDestination && time.Now().Before(retryAt) {
 			wait = time.Until(retryAt)
-		} else if planned := state.planNotifications(r.id, silences, clock.Now(), resends); len(planned) > 0 {
+		} else if len(planned) > 0 {
 			done, err := r.sendNotifications(state.Notifier, planned)
 			r.recordDeliveries(destination, done, err)
 			if err != nil {
@@ -160,6 +162,25 @@ func (r *ruleRunner) runDeliveries() {
 		case <-t.lifetime.Done():
 		}
 	}
+}
+
+// planDeliveries is planNotifications, and also sets undeliveredCount. It takes a turn at the CPU, since it compares each instance with each silence.
+func (r *ruleRunner) planDeliveries(state *State, silences []Silence, resends bool) []notification {
+	t, now, undeliveredCount := r.tenant, clock.Now(), 0
+	slot, err := t.cpuSlots.NewJob(t.ref.ID, tenant.DefaultWeight).Acquire(t.lifetime)
+	if err != nil {
+		return nil
+	}
+	defer slot.Release()
+	for index := range state.Instances {
+		if i := &state.Instances[index]; i.isUndelivered() && !isSilenced(silences, r.id, i, now) {
+			undeliveredCount++
+		}
+	}
+	t.mutex.Lock()
+	r.undeliveredCount = undeliveredCount
+	t.mutex.Unlock()
+	return state.planNotifications(r.id, silences, now, resends)
 }
 
 // sendNotifications returns the steps that are done. It starts no request after the first failure.

@@ -50,7 +50,8 @@ type ruleRunner struct {
 	// dueAt is when the first evaluation that is not done was or will be due.
 	dueAt time.Time
 	outcome
-	deliveryErr error
+	undeliveredCount int
+	deliveryErr      error
 }
 
 // outcome describes the evaluations of the current version of a rule.

@@ -16,6 +16,8 @@ const (
 	// maxActiveCount and maxActiveBytes bound the pending and firing instances of one rule.
 	maxActiveCount = 200
 	maxActiveBytes = 96 << 10
+	// maxGrowthBytes is how far newer values may take them beyond that. An instance whose values do not fit fires without them.
+	maxGrowthBytes = 32 << 10
 	// maxHistoryCount bounds the resolved instances that have no undelivered notification.
 	maxHistoryCount = 50
 	// stateSlackBytes is room for the changes that do not trim a state: the marks of deliveries.
@@ -153,7 +155,7 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 		newRows[current.rows[index].fingerprint] = &current.rows[index]
 	}
 	var instances []instance
-	var activeCount, activeBytes int
+	refreshed := map[int]*row{} // By index in instances.
 	for _, i := range s.Instances {
 		switch matched := newRows[i.Fingerprint]; {
 		case !i.isActive():
@@ -164,9 +166,8 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 				i.StartsAt, s.ChangedAt = now, now
 			}
 			if fires || i.Snapshot < deletionSnapshot {
-				i.Values, i.Snapshot = matched.values, current.snapshot
+				i.Values, i.Snapshot, refreshed[len(instances)] = nil, current.snapshot, matched
 			}
-			activeCount, activeBytes = activeCount+1, activeBytes+measureInstance(i, rule)
 		case i.StartsAt.IsZero():
 			s.ChangedAt = now
 			continue
@@ -174,6 +175,15 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 			i.EndsAt, s.ChangedAt = now, now
 		}
 		instances = append(instances, i)
+	}
+	if s.Instances = instances; len(refreshed)+len(newRows) == 0 {
+		return 0
+	}
+	activeCount, activeBytes := s.measureActive()
+	for index, matched := range refreshed {
+		if byteCount := len(encodeJSON(matched.values)); activeBytes+byteCount <= maxActiveBytes+maxGrowthBytes {
+			s.Instances[index].Values, activeBytes = matched.values, activeBytes+byteCount
+		}
 	}
 	for _, added := range current.rows {
 		if newRows[added.fingerprint] == nil {
@@ -184,22 +194,24 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 			i.StartsAt = now
 		}
 		if truncatedCount == 0 {
-			activeCount, activeBytes = activeCount+1, activeBytes+measureInstance(i, rule)
+			activeCount, activeBytes = activeCount+1, activeBytes+len(encodeJSON(i))
 		}
 		if activeCount > maxActiveCount || activeBytes > maxActiveBytes {
 			truncatedCount++
 		} else {
-			instances, s.ChangedAt = append(instances, i), now
+			s.Instances, s.ChangedAt = append(s.Instances, i), now
 		}
 	}
-	s.Instances = instances
 	return truncatedCount
 }
 
-// measureInstance counts each value with at least the size of a number, since values change while an instance is pending.
-func measureInstance(i instance, rule *Rule) int {
-	const numberBytes = 24
-	return len(encodeJSON(i)) + numberBytes*len(rule.MeasureColumns)
+func (s *State) measureActive() (count, byteCount int) {
+	for index := range s.Instances {
+		if i := &s.Instances[index]; i.isActive() {
+			count, byteCount = count+1, byteCount+len(encodeJSON(i))
+		}
+	}
+	return count, byteCount
 }
 
 // settleHistory ends the deliveries that have no destination, and removes the event data that was read before deletionSnapshot. Of that

@@ -123,6 +123,23 @@ func TestStateStaysWithinItsLimitsAndKeepsTheFiringInstances(t *testing.T) {
 	}
 }
 
+func TestInstancesFireAlthoughTheirValuesHaveGrownBeyondTheLimit(t *testing.T) {
+	rule, state := newTestRule(), State{}
+	rule.For = tenant.Duration(10 * time.Second)
+	var services []string
+	for number := range maxActiveCount {
+		services = append(services, fmt.Sprint(number))
+	}
+	current := newTestResult(rule, 1, services...)
+	state.applyResult(rule, current, getWindowEnd(0), 0)
+	for index := range current.rows {
+		current.rows[index].values = map[string]string{"n": strings.Repeat("<", maxTextBytes)}
+	}
+	state.applyResult(rule, current, getWindowEnd(1), 0)
+	require.Less(t, len(state.encode()), metastore.AlertStateKind.MaxBytes)
+	require.Len(t, deliverNext(&state, nil, time.Time{}), maxActiveCount)
+}
+
 func TestSilenceHoldsBackFiringsButNotTheResolutionOfADeliveredOne(t *testing.T) {
 	rule, state := newTestRule(), State{}
 	state.adoptRule(rule)

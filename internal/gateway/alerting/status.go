@@ -60,16 +60,13 @@ func newUnevaluatedStatus() api.AlertStatus {
 }
 
 func (r *ruleRunner) getStatusLocked(now time.Time) api.AlertStatus {
-	status := api.AlertStatus{State: api.AlertOK, EvaluatedThrough: r.evaluatedThrough, TruncatedCount: r.truncatedCount}
+	status := api.AlertStatus{State: api.AlertOK, EvaluatedThrough: r.evaluatedThrough, TruncatedCount: r.truncatedCount, UndeliveredCount: r.undeliveredCount}
 	for index := range r.state.Instances {
 		i := &r.state.Instances[index]
 		if i.getState() == api.AlertFiring {
 			status.FiringCount++
 		} else if i.isActive() {
 			status.PendingCount++
-		}
-		if i.isUndelivered() && r.state.Notifier.hasDestination() && !isSilenced(r.tenant.silences, r.id, i, now) {
-			status.UndeliveredCount++
 		}
 	}
 	if r.deliveryErr != nil {
