@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -97,7 +98,11 @@ func (c DocumentStore) CheckAlertClaim(ctx context.Context, claim AlertClaim) er
 // WriteAlertStates replaces some of owner's documents of AlertStateKind, by ID, in one transaction. A nil definition deletes one.
 // It returns metaapi.ErrFenced unless claim is current.
 func (c DocumentStore) WriteAlertStates(ctx context.Context, claim AlertClaim, owner tenant.Ref, definitions map[string]json.RawMessage) error {
-	return c.updateDocuments(ctx, AlertStateKind, owner, slices.Collect(maps.Keys(definitions)), &writeFence{claim.getKey(), claim.Revision},
+	options := &writeOptions{fenceKey: claim.getKey(), fenceRevision: claim.Revision}
+	for _, definition := range definitions {
+		options.byteCount += len(definition)
+	}
+	return c.updateDocuments(ctx, AlertStateKind, owner, slices.Collect(maps.Keys(definitions)), options,
 		func(id string, _ *mvccpb.KeyValue) (json.RawMessage, error) { return definitions[id], nil })
 }
 
@@ -119,7 +124,10 @@ func (c DocumentStore) ListAlertStates(ctx context.Context, isSelected func(tena
 	group.SetLimit(stateListConcurrency)
 	for index, owner := range owners {
 		group.Go(func() (err error) {
-			lists[index], err = c.ListDocuments(ctx, AlertStateKind, owner)
+			if lists[index], err = c.ListDocuments(ctx, AlertStateKind, owner); err != nil && apierror.From(err).Class == apierror.Corrupt {
+				c.logger.Error("skipped the alert states of a tenant", "tenant", owner.ID, "error", err) // They must not stop the other tenants' rules.
+				return nil
+			}
 			return err
 		})
 	}

@@ -17,7 +17,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
-	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
@@ -69,10 +68,9 @@ type connection struct {
 	// setWaitReason receives the error that names the nodes that block an upgrade, and nil once none does.
 	setWaitReason func(error)
 
-	binding clusterBinding
-	logger  *slog.Logger
-	// tenantWrites has one slot, in which a value in tenant space is written.
-	tenantWrites *fairqueue.Scheduler
+	binding     clusterBinding
+	logger      *slog.Logger
+	spaceWriter spaceWriter
 	// documentKeys is nil unless UseDocumentKeys has been called.
 	documentKeys *documentKeys
 }
@@ -93,7 +91,7 @@ func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger
 	if err != nil {
 		return nil, err
 	}
-	shared := &connection{etcd: etcd, logger: logger, setWaitReason: func(error) {}, tenantWrites: fairqueue.NewScheduler(1)}
+	shared := &connection{etcd: etcd, logger: logger, setWaitReason: func(error) {}}
 	return &Client{
 		shared, TenantStore{shared}, DocumentStore{shared}, AuditStore{shared}, NodeStore{shared},
 		PartitionStore{shared}, EntryStore{shared}, RecordStore{shared}, recovery.NewStore(etcd),

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -26,13 +27,13 @@ func ComputeRulesDigest(definition json.RawMessage) string {
 
 // planRulesDigest returns the write of the tenant's record that accompanies each change of its rules. So every view shows whether a
 // tenant has rules, and which, without holding them.
-func planRulesDigest(change *tenantValueChange, definition json.RawMessage) ([]clientv3.Op, error) {
-	digest := ComputeRulesDigest(definition)
-	if digest == change.owner.RulesDigest {
-		return nil, nil
+func planRulesDigest(current etcdclient.ReadSet, owner tenant.Ref, definition json.RawMessage) ([]clientv3.Op, error) {
+	key, digest := schema.TenantPrefix+owner.ID, ComputeRulesDigest(definition)
+	stored, err := decodeTenant(current[key])
+	if err != nil || digest == stored.RulesDigest {
+		return nil, err
 	}
-	key := schema.TenantPrefix + change.owner.ID
-	next, err := planTenantRewrite(change.current[key])
+	next, err := planTenantRewrite(current[key])
 	next.RulesDigest = digest
 	return []clientv3.Op{clientv3.OpPut(key, schema.EncodeValue(next))}, err
 }

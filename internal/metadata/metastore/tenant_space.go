@@ -111,64 +111,6 @@ func measureValue(value []byte) int64 {
 	return int64(len(value)) + valueOverheadBytes
 }
 
-// tenantValueChange is the state of one transaction on values in tenant space.
-type tenantValueChange struct {
-	current    etcdclient.ReadSet
-	accountKey string
-	owner      tenant.Tenant
-	account    spaceUsage
-	total      spaceTotal
-}
-
-// planAccounts returns the operations that count a write. They include the account even if nothing is counted, for invariant 1.
-func (c *tenantValueChange) planAccounts(addedBytes, writtenBytes int64) []clientv3.Op {
-	if c.total.Period == 0 {
-		return []clientv3.Op{clientv3.OpPut(c.accountKey, schema.EncodeValue(spaceUsage{}))}
-	}
-	for _, usage := range []*spaceUsage{&c.account, &c.total.spaceUsage} {
-		usage.StoredBytes += addedBytes
-		usage.WrittenBytes += writtenBytes
-	}
-	return []clientv3.Op{clientv3.OpPut(c.accountKey, schema.EncodeValue(c.account)), clientv3.OpPut(tenantSpaceKey, schema.EncodeValue(c.total))}
-}
-
-// updateTenantValues is UpdateKeys for values of owner. It first counts the values of an account that has not been counted.
-func (c *connection) updateTenantValues(ctx context.Context, owner tenant.Ref, keys []string, plan func(context.Context, *tenantValueChange) ([]clientv3.Op, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
-	defer cancel()
-	// All writes conflict on the total, so tenants take turns instead of retrying against each other.
-	slot, err := c.tenantWrites.NewJob(owner.ID, tenant.DefaultWeight).Acquire(ctx)
-	if err != nil {
-		return fmt.Errorf("%w: wait for earlier writes of tenants: %w", metaapi.ErrUnavailable, err)
-	}
-	defer slot.Release()
-	tenantKey, accountKey := schema.TenantPrefix+owner.ID, formatTenantPath(tenantSpaceAccountPrefix, owner)
-	for isPlanned := false; !isPlanned && err == nil; {
-		_, err = c.etcd.UpdateKeys(ctx, append([]string{tenantKey, accountKey, tenantSpaceKey, schema.FullKey}, keys...), func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
-			change := tenantValueChange{current: current, accountKey: accountKey}
-			if current[tenantKey] == nil {
-				return nil, metaapi.NewNotFoundError("tenant", owner.ID)
-			}
-			if change.owner, err = decodeTenant(current[tenantKey]); err != nil || change.owner.Ref() != owner {
-				return nil, cmp.Or(err, metaapi.NewNotFoundError("tenant", owner.ID))
-			}
-			if change.total, err = decodeOptionalValue[spaceTotal](current[tenantSpaceKey]); err != nil {
-				return nil, err
-			}
-			if change.account, err = decodeOptionalValue[spaceUsage](current[accountKey]); err != nil {
-				return nil, err
-			}
-			isPlanned = change.account.Period > 0 || change.total.Period == 0
-			if change.account.advancePeriod(change.total.Period); isPlanned {
-				return plan(ctx, &change)
-			}
-			storedBytes, err := c.measureTenantValues(ctx, owner)
-			return change.planAccounts(storedBytes, 0), err
-		})
-	}
-	return err
-}
-
 func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) (storedBytes int64, err error) {
 	for _, kind := range documentKinds {
 		if _, err := c.etcd.ScanPrefix(ctx, kind.formatPrefix(owner), func(page []*mvccpb.KeyValue) error {
@@ -183,18 +125,19 @@ func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) 
 	return storedBytes, nil
 }
 
-// writeFence lets a transaction succeed only while key has revision.
-type writeFence struct {
-	key      string
-	revision int64
+// writeOptions let a transaction succeed only while fenceKey has fenceRevision. byteCount is the size of the new definitions.
+type writeOptions struct {
+	fenceKey      string
+	fenceRevision int64
+	byteCount     int
 }
 
 // updateDocuments replaces the documents with ids in one transaction, within the limits of kind and the tenant's shares. update gets nil
-// for a document that does not exist, and returns nil to delete one. Deletions need no share, and work in a full store. fence may be nil.
-func (c *connection) updateDocuments(ctx context.Context, kind DocumentKind, owner tenant.Ref, ids []string, fence *writeFence, update documentUpdate) error {
+// for a document that does not exist, and returns nil to delete one. Deletions need no share, and work in a full store. options may be nil.
+func (c *connection) updateDocuments(ctx context.Context, kind DocumentKind, owner tenant.Ref, ids []string, options *writeOptions, update documentUpdate) error {
 	codec := c.newDocumentCipher(owner)
 	for loadCount := 0; ; loadCount++ {
-		if err := c.updateWithCipher(ctx, kind, codec, ids, fence, update); !errors.Is(err, errKeyNeeded) || loadCount == maxKeyLoads {
+		if err := c.updateWithCipher(ctx, kind, codec, ids, options, update); !errors.Is(err, errKeyNeeded) || loadCount == maxKeyLoads {
 			return err
 		}
 		if err := codec.loadOrCreateKey(ctx); err != nil { // No other tenant's write waits meanwhile.
@@ -207,31 +150,31 @@ func (c *connection) updateDocuments(ctx context.Context, kind DocumentKind, own
 type documentUpdate func(id string, stored *mvccpb.KeyValue) (json.RawMessage, error)
 
 // updateWithCipher is one attempt of updateDocuments. It returns errKeyNeeded unless codec has the key that it needs.
-func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, codec *documentCipher, ids []string, fence *writeFence, update documentUpdate) error {
+func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, codec *documentCipher, ids []string, options *writeOptions, update documentUpdate) error {
 	owner := codec.owner
 	prefix, keys := kind.formatPrefix(owner), []string{schema.ClusterVersionKey, codec.getEntryKey()}
 	for _, id := range ids {
 		keys = append(keys, prefix+id)
 	}
-	if fence != nil {
-		keys = append(keys, fence.key)
+	write := &spaceWrite{owner: owner, keys: keys, byteCount: len(ids) * kind.MaxBytes}
+	if options != nil {
+		write.keys, write.byteCount = append(write.keys, options.fenceKey), options.byteCount
 	}
-	return c.updateTenantValues(ctx, owner, keys, func(ctx context.Context, change *tenantValueChange) (operations []clientv3.Op, err error) {
-		if fence != nil && change.current[fence.key].GetModRevision() != fence.revision {
-			return nil, metaapi.ErrFenced
+	write.plan = func(ctx context.Context, current etcdclient.ReadSet) (change spaceChange, _ error) {
+		if options != nil && current[options.fenceKey].GetModRevision() != options.fenceRevision {
+			return change, metaapi.ErrFenced
 		}
-		version, err := schema.DecodeClusterVersion(change.current[schema.ClusterVersionKey])
+		version, err := schema.DecodeClusterVersion(current[schema.ClusterVersionKey])
 		if err != nil {
-			return nil, err
+			return change, err
 		}
-		codec.isCurrent = change.current[codec.getEntryKey()] != nil
+		codec.isCurrent = current[codec.getEntryKey()] != nil
 		var addedCount int
-		var addedBytes, writtenBytes int64
 		for _, id := range ids {
-			stored := change.current[prefix+id]
+			stored := current[prefix+id]
 			previous, err := codec.decodeWithKey(stored)
 			if err != nil {
-				return nil, err
+				return change, err
 			}
 			var decoded *mvccpb.KeyValue
 			if previous.Definition != nil {
@@ -239,56 +182,53 @@ func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, co
 			}
 			switch definition, err := update(id, decoded); {
 			case err != nil:
-				return nil, err
+				return change, err
 			case definition == nil && stored != nil:
-				operations, addedCount, addedBytes = append(operations, clientv3.OpDelete(prefix+id)), addedCount-1, addedBytes-measureValue(stored.Value)
+				change.operations, addedCount = append(change.operations, clientv3.OpDelete(prefix+id)), addedCount-1
+				change.addedBytes -= measureValue(stored.Value)
 			case definition != nil:
-				if err := cmp.Or(kind.validateDocument(id, definition), change.current.CheckSpace()); err != nil {
-					return nil, err
+				if err := cmp.Or(kind.validateDocument(id, definition), current.CheckSpace()); err != nil {
+					return change, err
 				}
 				if bytes.Equal(definition, previous.Definition) {
 					continue
 				}
 				value, err := codec.encode(prefix+id, definition, version)
 				if err != nil {
-					return nil, err
+					return change, err
 				}
-				operations = append(operations, clientv3.OpPut(prefix+id, string(value)))
-				addedBytes, writtenBytes = addedBytes+measureValue(value)-measureValue(stored.GetValue()), writtenBytes+measureValue(value)
+				change.operations = append(change.operations, clientv3.OpPut(prefix+id, string(value)))
+				change.addedBytes += measureValue(value) - measureValue(stored.GetValue())
+				change.writtenBytes += measureValue(value)
 				if stored == nil {
 					addedCount++
 				}
 			}
 		}
-		if writtenBytes > 0 {
-			err = c.checkGrowth(ctx, kind, change, version, addedCount, addedBytes, writtenBytes)
+		if change.writtenBytes == 0 {
+			return change, nil
 		}
-		if err != nil || len(operations) == 0 {
-			return nil, err
-		}
-		return append(operations, change.planAccounts(addedBytes, writtenBytes)...), nil
-	})
+		return change, c.checkKindLimits(ctx, kind, owner, version, addedCount)
+	}
+	return c.updateTenantValues(ctx, write)
 }
 
-// checkGrowth returns an error unless the tenant of change may write writtenBytes that add addedCount documents and addedBytes.
-func (c *connection) checkGrowth(ctx context.Context, kind DocumentKind, change *tenantValueChange, version, addedCount int, addedBytes, writtenBytes int64) error {
+// checkKindLimits returns an error unless owner may write documents of kind at the cluster version, and add addedCount.
+func (c *connection) checkKindLimits(ctx context.Context, kind DocumentKind, owner tenant.Ref, version, addedCount int) error {
 	if version < kind.minClusterVersion {
 		return apierror.New(apierror.Invalid, "cluster_version_too_low", "%s need cluster version %d, and the cluster has version %d: an operator must finish the upgrade",
 			cmp.Or(kind.featureName, kind.pluralName), kind.minClusterVersion, version)
 	}
 	if addedCount > 0 {
-		existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(change.owner.Ref()), clientv3.WithPrefix(), clientv3.WithCountOnly())
+		existing, err := c.etcd.ReadKeys(ctx, kind.formatPrefix(owner), clientv3.WithPrefix(), clientv3.WithCountOnly())
 		if err != nil {
 			return err
 		}
 		if int(existing.Count)+addedCount > kind.MaxCount {
-			return apierror.New(apierror.Invalid, "too_many_"+kind.pluralName, "tenant %q has %d %s: the limit is %d", change.owner.ID, existing.Count, kind.pluralName, kind.MaxCount)
+			return apierror.New(apierror.Invalid, "too_many_"+kind.pluralName, "tenant %q has %d %s: the limit is %d", owner.ID, existing.Count, kind.pluralName, kind.MaxCount)
 		}
 	}
-	if change.total.Period == 0 {
-		return nil
-	}
-	return change.total.checkShares(&change.owner, &change.account, addedBytes, writtenBytes)
+	return nil
 }
 
 // MaintainTenantSpace stores limits, and releases the writes that etcd's history no longer has. compactedRevision is the oldest

@@ -71,3 +71,38 @@ func TestTenantSpaceCountsEarlierDashboardsAndReleasesWritesAfterCompactions(t *
 	require.EqualValues(t, valueBytes, maintainSpace(writeRevision))
 	require.True(t, apierror.HasCode(client.DeleteDocument(ctx, DashboardKind, owner.Ref(), "earlier", nil), "dashboard_not_found"))
 }
+
+func TestConcurrentWritesOfTenantsShareTransactionsAndKeepExactAccounts(t *testing.T) {
+	ctx, client := startTestClient(t)
+	const tenantCount, size = 100, 999
+	const valueBytes = size + 1 + valueOverheadBytes
+	limits := TenantSpaceLimits{MaxStoredBytes: 1 << 30, MaxHistoryBytes: 1 << 30, TenantCount: tenantCount}
+	_, err := client.MaintainTenantSpace(ctx, limits, 0)
+	require.NoError(t, err)
+	owners := make([]tenant.Tenant, tenantCount)
+	for index := range owners {
+		owners[index], err = client.PutTenant(ctx, fmt.Sprint("tenant-", index), tenant.Limits{})
+		require.NoError(t, err)
+	}
+	revisionBefore, err := client.ReadRevision(ctx)
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	for _, owner := range owners {
+		for _, id := range []string{"first", "second"} {
+			group.Go(func() {
+				assert.NoError(t, client.PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard(id, size), ""))
+			})
+		}
+		group.Go(func() {
+			err := client.PutDocument(ctx, DashboardKind, owner.Ref(), newDashboard("refused", size), "*")
+			assert.True(t, apierror.HasCode(err, "dashboard_changed"), "%v", err)
+		})
+	}
+	group.Wait()
+	revision, err := client.ReadRevision(ctx)
+	require.NoError(t, err)
+	require.Less(t, revision-revisionBefore, int64(tenantCount))
+	usedBytes, err := client.MaintainTenantSpace(ctx, limits, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 2*tenantCount*2*valueBytes, usedBytes, "each value is stored, and in the history")
+}
