@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/gateway/netpoll"
 )
 
 // timeoutListener accepts connections that close if a read times out between requests or in a header.
@@ -16,19 +18,23 @@ type timeoutListener struct{ net.Listener }
 func (l timeoutListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
-		return &timeoutConnection{TCPConn: socket}, nil
+		adopted, err := netpoll.Adopt(socket)
+		if err != nil {
+			return nil, err
+		}
+		return &timeoutConnection{Conn: adopted}, nil
 	}
 	return connection, err
 }
 
 type timeoutConnection struct {
-	*net.TCPConn
+	netpoll.Conn
 	// isActive is true from the end of a request's header to the end of its reply.
 	isActive atomic.Bool
 }
 
 func (c *timeoutConnection) Read(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) && !c.isActive.Load() {
 		_ = c.Close()
 	}

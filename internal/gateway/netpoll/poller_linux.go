@@ -1,0 +1,123 @@
+package netpoll
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pollInterval = 4 * time.Millisecond
+	// Coalescing starts once minSocketCount sockets have had events within one pollInterval, and ends with a poll that finds none. So a
+	// lone client never waits for it.
+	minSocketCount = 3
+	maxEventCount  = 1024
+)
+
+// poller is an edge-triggered epoll instance, and the goroutine that reads it for the life of the process.
+type poller struct {
+	descriptor int
+
+	mutex sync.Mutex // Guards sockets.
+	// sockets is keyed by descriptor. An event of a closed socket may reach the next one with its descriptor, which only retries a call.
+	sockets map[int32]*socket
+}
+
+var getPoller = sync.OnceValues(func() (*poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil { // os.NewFile requires it.
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	p := &poller{descriptor: descriptor, sockets: map[int32]*socket{}}
+	go p.run()
+	return p, nil
+})
+
+func (p *poller) addSocket(s *socket) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.descriptor)}
+	if err := unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
+	}
+	p.sockets[event.Fd] = s
+	return nil
+}
+
+func (p *poller) removeSocket(s *socket) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil) // A child process may hold the socket until its exec.
+	delete(p.sockets, int32(s.descriptor))
+}
+
+func (p *poller) run() {
+	events := make([]unix.EpollEvent, maxEventCount)
+	for {
+		_ = p.dispatchUntilBusy(events) // It fails only if the process has no free descriptor, and coalescing needs none.
+		for count := 1; count > 0; count = len(p.dispatchEvents(events)) {
+			if count < maxEventCount {
+				time.Sleep(pollInterval)
+			}
+		}
+	}
+}
+
+// dispatchUntilBusy dispatches each event at once. For that time, the runtime's poller watches the epoll instance.
+func (p *poller) dispatchUntilBusy(events []unix.EpollEvent) error {
+	descriptor, err := unix.FcntlInt(uintptr(p.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(descriptor), "epoll")
+	defer file.Close()
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	active, startedAt := map[int32]bool{}, time.Now()
+	return raw.Read(func(uintptr) (isBusy bool) {
+		if now := time.Now(); now.Sub(startedAt) > pollInterval {
+			clear(active)
+			startedAt = now
+		}
+		for _, event := range p.dispatchEvents(events) {
+			active[event.Fd] = true
+		}
+		return len(active) >= minSocketCount
+	})
+}
+
+// dispatchEvents wakes the goroutines of the sockets that have events, and returns those.
+func (p *poller) dispatchEvents(events []unix.EpollEvent) []unix.EpollEvent {
+	// Without a timeout the call neither blocks nor is interrupted.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0) //nolint:gosec // The kernel fills events.
+	if errno != 0 {
+		panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", p.descriptor, errno))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, event := range events[:count] {
+		s := p.sockets[event.Fd]
+		if s == nil {
+			continue
+		}
+		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			s.hasEnded.Store(true)
+		}
+		if event.Events&^unix.EPOLLOUT != 0 {
+			s.input.signal()
+		}
+		if event.Events&(unix.EPOLLOUT|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			s.output.signal()
+		}
+	}
+	return events[:count]
+}
