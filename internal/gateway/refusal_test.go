@@ -49,7 +49,7 @@ func TestRefusalWaitsUnlessItsConnectionIsShared(t *testing.T) {
 			require.Zero(t, sendEvents(heavyKey, 1000, http.StatusTooManyRequests))
 
 			// These take the share for longer than the test.
-			pacer := gateway.ingestAPI.Refusals.Dedicated
+			pacer := gateway.ingestAPI.Refusals.Quota
 			for range 10 * int(waitTimeout/time.Second) {
 				go pacer.WaitForTurn("heavy", time.Hour, waitTimeout)
 			}

@@ -251,6 +251,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	serveErr := make(chan error, 1)
 	apiServer := directhttp.NewServer(httpServer, ingestapi.IsIngestPath)
+	apiServer.AdmitHandshake = s.ingestAPI.AdmitHandshake
 	go func() { serveErr <- apiServer.Serve(timeoutListener{listener}) }()
 	s.node.Logger.Info("serving the public API", "address", listener.Addr().String(), "tls", s.config.TLSCertFile != "")
 	select {
@@ -266,14 +267,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) newHTTPServer() (*http.Server, error) {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true) // For gRPC.
 	httpServer := &http.Server{
 		Handler:           http.HandlerFunc(s.serveRequest),
-		Protocols:         protocols,
-		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       httpapi.ReadTimeout,
 		IdleTimeout:       s.config.IdleTimeout,

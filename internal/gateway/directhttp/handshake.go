@@ -66,22 +66,26 @@ type handshakeSocket struct {
 	net.Conn
 	limiter  *handshakeLimiter
 	deadline time.Time
-	hasSlot  bool
+	// admit is Server.AdmitHandshake, and release its result.
+	admit   func() (release func())
+	release func()
 }
 
 // waitForSlot is a [tls.Config.GetConfigForClient].
 func waitForSlot(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	socket := hello.Conn.(*handshakeSocket)
-	if socket.hasSlot = socket.limiter.acquireSlot(socket.deadline); !socket.hasSlot {
+	if !socket.limiter.acquireSlot(socket.deadline) {
 		return nil, os.ErrDeadlineExceeded
 	}
 	runtime.Gosched() // A goroutine that was woken runs before those that wait, and so would the whole chain of handshakes.
+	socket.release = socket.admit()
 	return nil, nil
 }
 
 func (s *handshakeSocket) releaseSlot() {
-	if s.hasSlot {
-		s.hasSlot = false
+	if s.release != nil {
+		s.release()
+		s.release = nil
 		s.limiter.releaseSlot()
 	}
 }
@@ -93,7 +97,7 @@ func (s *handshakeSocket) Write(data []byte) (int, error) {
 
 // performHandshake returns the TLS connection on c.socket, also after an error.
 func (c *connection) performHandshake(deadline time.Time) (*tls.Conn, error) {
-	socket := &handshakeSocket{Conn: c.socket, limiter: c.server.handshakes, deadline: deadline}
+	socket := &handshakeSocket{Conn: c.socket, limiter: c.server.handshakes, deadline: deadline, admit: c.server.AdmitHandshake}
 	defer socket.releaseSlot()
 	secure := tls.Server(socket, c.server.tlsConfig)
 	return secure, secure.Handshake()

@@ -28,6 +28,9 @@ const (
 //  2. net/http gets a connection for one request if the header states that request's length, and otherwise for good. So a proxy that
 //     sends all kinds of requests on each connection keeps the direct path.
 type Server struct {
+	// AdmitHandshake returns when a TLS handshake may compute, which then calls release. It may be replaced before Serve.
+	AdmitHandshake func() (release func())
+
 	httpServer  *http.Server
 	isDirect    func(path string) bool
 	tlsConfig   *tls.Config
@@ -47,7 +50,8 @@ type Server struct {
 // no trailers and cannot hijack, and the request's context ends only with the connection.
 func NewServer(httpServer *http.Server, isDirect func(path string) bool) *Server {
 	s := &Server{
-		httpServer: httpServer, isDirect: isDirect, reportState: httpServer.ConnState,
+		AdmitHandshake: func() func() { return func() {} },
+		httpServer:     httpServer, isDirect: isDirect, reportState: httpServer.ConnState,
 		delegated: newChannelListener(), connections: map[*connection]struct{}{},
 	}
 	if httpServer.TLSConfig != nil {

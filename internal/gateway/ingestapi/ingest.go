@@ -152,7 +152,7 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 			w.Header().Set("Connection", "close")
 		}
 		if request.state != nil && failure.Class == apierror.Throttled {
-			a.paceRefusal(w, r, &request)
+			a.paceRefusal(w, r, &request, failure)
 		} else {
 			httpapi.DiscardBody(w, r)
 		}
