@@ -70,7 +70,7 @@ start_machine() {
 sleep_until() { sleep $(($1 > $(date +%s) ? $1 - $(date +%s) : 0)); }
 
 # inject_faults follows the periods of `zorvane bench --disturbances`, the first of which starts at the Unix time $1. Each lasts $2 seconds.
-# The loss of a zone in the fourth period is left to the network.
+# The loss of a zone in the fourth period is left to the network. The metastore lacks its quorum for half of the sixth.
 inject_faults() {
   local start=$1 length=$2 index signals=(KILL STOP)
   if [[ $kind == writer ]]; then
@@ -86,7 +86,7 @@ inject_faults() {
   elif [[ $kind == control ]] && ((host_index > 0)); then
     sleep_until $((start + 5 * length))
     signal_nodes STOP 'metastore-*'
-    sleep_until $((start + 6 * length))
+    sleep_until $((start + 5 * length + length / 2))
     signal_nodes CONT 'metastore-*'
   fi
 }
@@ -96,7 +96,7 @@ case $action in
 start) start_machine ;;
 drive)
   "$zorvane" bench --json --url "$(format_hosts gateway http://@:8420)" --driver-index "$host_index" --driver-count "$(grep -c ' driver$' "$machines_file")" \
-    --least-requests --windows mixed --late-fraction 0.002 --resend-fraction 0.001 --concurrency 20000 --check-digests --no-compact --report-interval 10s "$@" \
+    --least-requests --drop-retries --windows mixed --late-fraction 0.002 --resend-fraction 0.001 --concurrency 20000 --check-digests --no-compact --report-interval 10s "$@" \
     >"$OUTPUT_DIRECTORY/report.json" 2>"$OUTPUT_DIRECTORY/driver.log" &
   ;;
 stop-catalog)

@@ -30,6 +30,7 @@ type Config struct {
 	ResendFraction   float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
 	Failover         bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
 	LeastRequests    bool           `help:"Send each ingest request to the one of two random gateways that has fewer in flight, as a load balancer can."`
+	DropRetries      bool           `help:"Drop a refused request if one second of its tenant's traffic is already being retried, so that one tenant cannot take all of --concurrency."`
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
 	Windows          string         `default:"short" enum:"short,mixed" help:"Windows of the dashboards: short is 15 minutes. mixed is 15 minutes to 7 days, with the range in the request or in the SQL."`
 	AlignRanges      bool           `help:"Round the start of each window down to the dashboard's time bucket, as the web UI does."`

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -150,14 +151,29 @@ func (d *Driver) queryPanel(ctx context.Context, board dashboard, p panel, end, 
 	}
 	latestStart := start
 	if board.rangeForm == relativeStartInSQL {
-		latestStart = time.Now().Add(-board.window)
+		start, latestStart = start.Add(-d.getClockSkew()), time.Now().Add(d.getClockSkew()-board.window)
 	}
-	total := sumCounts(response)
+	total, stats := sumCounts(response), response.Stats
 	lower, upper := board.tenant.getBounds(p.table, p.measure, start, latestStart, visibleBefore)
-	if total > upper || total < lower && !request.AllowStale {
-		d.addViolation("tenant %s: %q counts %d events at snapshot %d: expected %d to %d", board.tenant.ID, request.SQL, total, response.Stats.Snapshot, lower, upper)
+	if total <= upper && (total >= lower || request.AllowStale) {
+		return stats, nil
 	}
-	return response.Stats, nil
+	format := "tenant %s: %q counts %d events at snapshot %d, with a lag of %.1f s: expected %d to %d"
+	lagSeconds := *cmp.Or(stats.LagSeconds, new(0.0))
+	reportedTime := end.Add(-time.Duration(lagSeconds * float64(time.Second)))
+	if reportedLower, _ := board.tenant.getBounds(p.table, p.measure, start, latestStart, reportedTime); total <= upper && total >= reportedLower {
+		format = "late events that the lag reports: " + format
+	}
+	d.addViolation(format, board.tenant.ID, request.SQL, total, stats.Snapshot, lagSeconds, lower, upper)
+	return stats, nil
+}
+
+// getClockSkew returns how far the cluster's now() may be from the driver's clock. Several drivers run on separate machines.
+func (d *Driver) getClockSkew() time.Duration {
+	if d.config.DriverCount > 1 {
+		return time.Second
+	}
+	return 0
 }
 
 // formatCount returns the start of a statement whose first column, n, counts only this driver's events, and those of the

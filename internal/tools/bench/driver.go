@@ -26,7 +26,8 @@ const (
 	adminConcurrency        = 64
 	// creationConcurrency is high because the first key of a tenant waits for an upload of the change log.
 	creationConcurrency = 1024
-	maxViolations       = 20
+	// maxViolations applies to each kind, so that many wrong counts of panels cannot hide a lost request.
+	maxViolations = 20
 	// connectionsPerGateway keeps a driver within its file descriptors and ports. A request that finds all of them busy waits
 	// for one, which counts in its latency.
 	connectionsPerGateway = 4000
@@ -61,6 +62,8 @@ type Driver struct {
 
 	mutex      sync.Mutex
 	violations []string
+	// violationCounts is by format string.
+	violationCounts map[string]int
 }
 
 // NewDriver returns a driver that has sent nothing.
@@ -68,11 +71,12 @@ func NewDriver(config Config, target Target) *Driver {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1e9)+1)
 	config.CheckConcurrency = cmp.Or(config.CheckConcurrency, adminConcurrency)
 	d := &Driver{
-		config:         config,
-		gatewayURLs:    target.GatewayURLs,
-		inFlightCounts: make([]atomic.Int64, len(target.GatewayURLs)),
-		tenantPrefix:   "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
-		admin:          client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
+		config:          config,
+		violationCounts: map[string]int{},
+		gatewayURLs:     target.GatewayURLs,
+		inFlightCounts:  make([]atomic.Int64, len(target.GatewayURLs)),
+		tenantPrefix:    "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
+		admin:           client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
 	}
 	if config.Failover {
 		d.monitor = client.NewMonitor(target.GatewayURLs, http.DefaultClient)
@@ -185,12 +189,12 @@ func (d *Driver) getOwnNumbers() numberRange {
 func (d *Driver) addViolation(format string, arguments ...any) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.violations) < maxViolations {
+	if d.violationCounts[format]++; d.violationCounts[format] <= maxViolations {
 		d.violations = append(d.violations, fmt.Sprintf(format, arguments...))
 	}
 }
 
-// ListViolations returns the first wrong answers that the driver has seen.
+// ListViolations returns the first wrong answers of each kind that the driver has seen.
 func (d *Driver) ListViolations() []string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -60,8 +60,12 @@ type IngestLoad struct {
 // NewIngestLoad returns the load that the driver's flags describe.
 func (d *Driver) NewIngestLoad(tenants []*Tenant) IngestLoad {
 	c := d.config
+	var agents AgentModel
+	if c.DropRetries {
+		agents = UnboundedAgents
+	}
 	return IngestLoad{
-		Tenants: tenants, GetRate: func(time.Duration) float64 { return c.Rate },
+		Tenants: tenants, Agents: agents, GetRate: func(time.Duration) float64 { return c.Rate },
 		BodyFormat:  BodyFormat{RequestEvents: c.RequestEvents, Shape: c.Shape},
 		Concurrency: c.Concurrency, ResendFraction: c.ResendFraction, ProbeRate: c.FreshnessProbes, LateFraction: c.LateFraction,
 	}

@@ -127,6 +127,7 @@ func (j *mainJob) buildReport(start time.Time, duration time.Duration) *Report {
 	for index, before := range j.cpu.readings[:len(j.cpu.readings)-1] {
 		intervalStart := start.Add(time.Duration(index) * length)
 		interval := j.Summarize(tenants, intervalStart, intervalStart.Add(length))
+		interval.SmallTenantIngest = j.Summarize(tenants[len(j.tenants)/2:], intervalStart, intervalStart.Add(length)).Ingest
 		interval.CPUSeconds = subtractCPU(j.cpu.readings[index+1], before)
 		report.Intervals = append(report.Intervals, interval)
 	}
