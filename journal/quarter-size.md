@@ -37,8 +37,8 @@ Every ID search failed, and every scan took over 100 s, since the workers never 
 The driver had three faults of its own:
 
 - Its clock was 60-210 ms ahead of the workers', so windows that start at `now()` minus an interval held a few more events than it expected.
-- It kept only 20 violations, and those filled the list. So **this run does not prove exactly-once storage for the two largest tenants.** The digests of the other 998 matched on every
-  driver, of 5.8 billion acknowledged events. A query afterwards found each of the 6.1 million stored requests of those two whole and once, but could not show that none was missing.
+- It kept only 20 violations, and those filled the list. Of 5.8 billion acknowledged events, each driver confirmed the digests of 998 or 999 tenants. The others were probably the two
+  largest, some of whose requests it had given up, and **their check by request is lost.** A query afterwards found each of the 6.1 million stored requests of those two whole and once, but could not show that none was missing.
 - Retries of the largest tenant took all its 20,000 slots, so the p99 of small tenants, 33 s, is probably its own queue.
 
 Panels also lacked events that were over 30 s old, once stale answers were no longer allowed after the quorum's return. The slow writers explain that, but the driver did not record the lag that those replies reported. It does now.

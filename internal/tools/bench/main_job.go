@@ -144,7 +144,9 @@ func (j *mainJob) verifyAll(ctx context.Context) []string {
 	unchecked := j.tenants
 	if j.config.CheckDigests {
 		unchecked, err = j.listMismatchedTenants(ctx, j.tenants)
-		fmt.Fprintf(j.progress, "the digests of %d tenants differ\n", len(unchecked))
+		for _, t := range unchecked {
+			fmt.Fprintf(j.progress, "the digest of tenant %s is not confirmed\n", t.ID)
+		}
 	}
 	if j.disturbances != nil {
 		unchecked = append([]*Tenant{j.disturbances.spiker}, unchecked...)
