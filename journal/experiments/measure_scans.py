@@ -72,7 +72,7 @@ def time_query(specification):
 
 
 # The linked files must be neither scrubbed, listed nor indexed.
-environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_BACKUP_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h", "ZORVANE_TOKEN_INDEX": "false"}
+environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h", "ZORVANE_TOKEN_INDEX": "false"}
 flags = ["--data-dir", data_directory, "--query-workers", os.environ.get("WORKERS", "2"), *os.environ.get("DEV_FLAGS", "").split()]
 cluster = subprocess.Popen([binary, "dev", *flags], env=environment, stdout=open(f"{data_directory}.log", "w"), stderr=subprocess.STDOUT)
 try:
