@@ -23,6 +23,8 @@ type throttlingBackend struct {
 	Backend
 	limiter   *rate.Limiter
 	errorRate float64
+	// stallRate is the share of served reads that take 1 to 5 s longer.
+	stallRate float64
 	mutex     sync.Mutex // guards random
 	random    *rand.Rand
 }
@@ -30,6 +32,9 @@ type throttlingBackend struct {
 func (b *throttlingBackend) Get(ctx context.Context, _ string, _, length int64) (io.ReadCloser, error) {
 	b.mutex.Lock()
 	latency, isRefused := time.Duration(25e6*math.Exp(0.6*b.random.NormFloat64())), b.random.Float64() < b.errorRate
+	if b.stallRate > 0 && b.random.Float64() < b.stallRate {
+		latency += time.Second + time.Duration(b.random.Float64()*4e9)
+	}
 	b.mutex.Unlock()
 	if isRefused || !b.limiter.Allow() {
 		time.Sleep(10 * time.Millisecond)
@@ -105,8 +110,8 @@ func TestOccasionalRefusalsDoNotSlowAScan(t *testing.T) {
 }
 
 // simulateLoneScan returns the time in which each of workerCount workers makes its part of readCount reads, 192 at once.
-func simulateLoneScan(t *testing.T, seed uint64, workerCount, readCount int) time.Duration {
-	backend := &throttlingBackend{limiter: rate.NewLimiter(5500, 1375), random: rand.New(rand.NewPCG(seed, 1))}
+func simulateLoneScan(t *testing.T, seed uint64, workerCount, readCount int, stallRate float64) time.Duration {
+	backend := &throttlingBackend{limiter: rate.NewLimiter(5500, 1375), stallRate: stallRate, random: rand.New(rand.NewPCG(seed, 1))}
 	var group sync.WaitGroup
 	start := time.Now()
 	for range workerCount {
@@ -129,9 +134,20 @@ func TestScanOnManyWorkersUsesTheRequestRate(t *testing.T) {
 	t.Parallel()
 	for _, workerCount := range []int{4, 16} {
 		synctest.Test(t, func(t *testing.T) {
-			duration := simulateLoneScan(t, 1, workerCount, 11_000)
+			duration := simulateLoneScan(t, 1, workerCount, 11_000, 0)
 			t.Logf("%d workers: %v", workerCount, duration)
 			require.Less(t, duration, 5*time.Second, "the store needs 2 s")
+		})
+	}
+}
+
+func TestStalledRetryOfAThrottledReadIsHedged(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			duration := simulateLoneScan(t, seed, 4, 11_000, 0.001)
+			t.Logf("seed %d: %v", seed, duration)
+			require.Less(t, duration, 3*time.Second, "the store needs 2 s")
 		})
 	}
 }

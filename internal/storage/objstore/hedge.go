@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -16,7 +17,8 @@ const maxHedgeCount = 2
 
 // hedgedOperation runs attempt until it has succeeded on requiredCount distinct endpoints. A failed
 // attempt is replaced at once, and a slow one is joined by another, on the endpoint with the fewest
-// attempts so far. An endpoint that throttles, or whose backoff has not ended, gets no hedge.
+// attempts so far. An endpoint that throttles, or whose backoff has not ended, gets no hedge. The exception is
+// a read whose retry has stalled, if it has a flow: its hedge waits for that flow's share, so it adds no load.
 //
 // Invariant: no attempt is running when run returns, so attempts may use the caller's buffers.
 type hedgedOperation struct {
@@ -41,19 +43,23 @@ type endpointState struct {
 	hasSucceeded                             bool
 	lastError                                error
 	backoffEnd                               time.Time
+	// hasStalledRetry permits one hedge in spite of a throttle.
+	hasStalledRetry bool
 }
 
 // isUsable reports whether another attempt may start on the endpoint.
 func (s *endpointState) isUsable() bool {
-	if s.runningCount > 0 && (errors.Is(s.lastError, errThrottled) || time.Now().Before(s.backoffEnd)) {
+	if s.runningCount > 0 && (errors.Is(s.lastError, errThrottled) && !s.hasStalledRetry || time.Now().Before(s.backoffEnd)) {
 		return false
 	}
 	return !s.hasSucceeded && !isPermanent(s.lastError) && s.startedCount < maxAttemptsPerEndpoint
 }
 
-// attemptState belongs to the attempt's goroutine until that sends it, except for state and the first four fields.
+// attemptState belongs to the attempt's goroutine until that sends it, except for state and the first five fields.
 type attemptState struct {
 	progress transfer
+	// sentAt is nil until the attempt has waited for its backoff and its flow.
+	sentAt atomic.Pointer[time.Time]
 	// checkedByteCount is the progress at the last decision about a hedge.
 	checkedByteCount int64
 	cancel           context.CancelFunc
@@ -109,6 +115,7 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 			}
 			state.startedCount++
 			state.runningCount++
+			state.hasStalledRetry = false
 			attempt, backoff := &attemptState{state: state, isExclusive: !hasExclusive}, computeBackoff(state.failureCount, state.lastError)
 			running, state.backoffEnd = append(running, attempt), time.Now().Add(backoff)
 			attemptCtx, cancelAttempt := context.WithCancel(ctx)
@@ -128,6 +135,7 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 				cancelRedundantAttempts(running, h.requiredCount-len(successes))
 			} else {
 				hedgeCount = min(hedgeCount+1, maxHedgeCount)
+				h.markStalledRetries(running)
 				// The delay grows until it exceeds the pauses of a link that moves data in bursts.
 				hedgeDelay, slowByteCount = 2*hedgeDelay, 2*min(slowByteCount, h.size)
 			}
@@ -145,6 +153,15 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 				return listLocations(successes), nil
 			}
 		}
+	}
+}
+
+// markStalledRetries sets hasStalledRetry of each endpoint whose latest attempt was sent over a hedge delay ago.
+func (h *hedgedOperation) markStalledRetries(running []*attemptState) {
+	delay, _ := h.latency.planHedge(h.size)
+	for _, attempt := range running {
+		sentAt := attempt.sentAt.Load()
+		attempt.state.hasStalledRetry = h.flow.Weight > 0 && sentAt != nil && time.Since(*sentAt) >= delay
 	}
 }
 
@@ -181,6 +198,7 @@ func (h *hedgedOperation) runAttempt(ctx context.Context, result *attemptState, 
 		_ = result.state.traffic.reads.wait(ctx, h.flow) // Its only error is that of ctx.
 	}
 	if result.start, result.err = time.Now(), ctx.Err(); result.err == nil {
+		result.sentAt.Store(&result.start)
 		result.err = result.state.runAttempt(ctx, &result.progress, h.size, func(ctx context.Context) (err error) {
 			result.finish, err = h.attempt(ctx, result.state.endpoint, &result.progress, result.isExclusive)
 			return err
