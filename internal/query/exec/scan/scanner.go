@@ -14,8 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
-// maxEagerFetchSize is the size up to which the columns needed after the filter
-// are fetched with those of the filter: less than a second round trip would take to transfer.
+// maxEagerFetchSize, plus half the size of the filter's columns, is the size up to which the columns needed after the filter
+// are fetched with those: less than a second round trip would take to transfer.
 const maxEagerFetchSize = 512 << 10
 
 // minOrderedFilterRows is the size of a row group below which ordering the conjuncts costs more than it can save.
@@ -162,10 +162,26 @@ func (s *Scanner) listFilterColumns(g *RowGroup, filter []*plan.Expression, isDi
 		}
 	}
 	g.referencedRanges = slices.Concat(first, rest)
-	if g.OutputRanges = rest; s.ExpectsMatches || sumSizes(rest) <= maxEagerFetchSize {
+	// A row group that overlaps the time range nearly always has a row in it.
+	expectsMatches := s.ExpectsMatches || s.Plan.Shape == plan.Groups && slices.Equal(filter, []*plan.Expression{eventTime})
+	if g.OutputRanges = rest; expectsMatches || sumSizes(rest) <= maxEagerFetchSize || sumOtherSizes(rest, first) <= maxEagerFetchSize+sumSizes(first)/2 {
 		first, g.OutputRanges = append(first, rest...), nil
 	}
 	return first
+}
+
+// sumOtherSizes returns the bytes of those of ranges that are not among fetched.
+func sumOtherSizes(ranges, fetched []segment.Range) (total int64) {
+	isCounted := make(map[segment.Range]bool, len(fetched))
+	for _, location := range fetched {
+		isCounted[location] = true
+	}
+	for _, location := range ranges {
+		if !isCounted[location] {
+			isCounted[location], total = true, total+location.Size
+		}
+	}
+	return total
 }
 
 // filterByTime keeps the rows whose _time is in needed.
