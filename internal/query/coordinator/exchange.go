@@ -196,21 +196,18 @@ func (x *exchange) limitGrowth(ctx context.Context, finishedShare float64) error
 }
 
 // checkFinalSize fails if groups whose keys hardly repeat take half of the memory that the shard has for them, and will not fit at that
-// rate. They would otherwise fill the rest one task at a time, which takes several times as long as the whole scan.
+// rate. They would otherwise fill the rest one task at a time, which takes several times as long as the whole scan. A quarter of the
+// memory is for the tasks that scan and merge.
 func (x *exchange) checkFinalSize(finishedShare float64) error {
 	e := x.execution
 	memoryLimit, workerCount := e.query.GetMemoryLimit(), int64(e.healthyCount)
-	if x.hasRepeatedKeys || finishedShare >= 1 || 2*x.heldBytes < memoryLimit*workerCount-e.otherInputBytes {
-		return nil
-	}
-	// A worker's last task has its groups twice: in its table, and in its output.
-	expectedBytes := (e.otherInputBytes+int64(float64(x.heldBytes)/finishedShare))/workerCount + x.heldBytes/int64(max(len(x.outputs), 1))
-	if expectedBytes <= memoryLimit {
+	availableBytes, expectedBytes := memoryLimit/4*3*workerCount-e.otherInputBytes, int64(float64(x.heldBytes)/finishedShare)
+	if x.hasRepeatedKeys || finishedShare >= 1 || 2*x.heldBytes < availableBytes || expectedBytes <= max(availableBytes, 0) {
 		return nil
 	}
 	return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
-		"the query would need about %d bytes on each of %d workers, more than its memory limit of %d bytes (query_memory_bytes): narrow the time range or group by fewer values",
-		expectedBytes, workerCount, memoryLimit)
+		"the query's groups would need about %d bytes on each of %d workers, more than 3/4 of its memory limit of %d bytes (query_memory_bytes): narrow the time range or group by fewer values",
+		(e.otherInputBytes+expectedBytes)/workerCount, workerCount, memoryLimit)
 }
 
 // compactOutputs replaces the sets or the states by outputs in which each key occurs once, unless few keys repeat.
