@@ -93,7 +93,7 @@ func (b *batchInput) LoadVector(leaf *plan.Expression, rows []uint32) *vector.Ve
 	for index := range b.events.Columns {
 		if column := &b.events.Columns[index]; column.Name == leaf.Name {
 			if part, partPositions := b.loadColumn(column, rows); part != nil {
-				parts, positions, entryCount = append(parts, part), append(positions, partPositions), entryCount+part.EntryCount
+				parts, positions, entryCount = append(parts, b.CanonicalizeArrays(part)), append(positions, partPositions), entryCount+part.EntryCount
 			}
 		}
 	}

@@ -180,7 +180,11 @@ func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, co
 			if previous.Definition != nil {
 				decoded = &mvccpb.KeyValue{Value: previous.Definition, CreateRevision: stored.CreateRevision}
 			}
-			switch definition, err := update(id, decoded); {
+			definition, err := update(id, decoded)
+			if err == nil && kind == RulesKind { // It has one document.
+				change.operations, err = planRulesDigest(current, owner, definition)
+			}
+			switch {
 			case err != nil:
 				return change, err
 			case definition == nil && stored != nil:

@@ -215,22 +215,9 @@ func wrapEntries(decoded *segment.Vector) *vector.Vector {
 	return v
 }
 
-// wrapCanonicalEntries is wrapEntries for values that may be compared. A stored array has the escapes of its sender's encoder.
+// wrapCanonicalEntries is wrapEntries for values that may be compared.
 func (g *RowGroup) wrapCanonicalEntries(decoded *segment.Vector) *vector.Vector {
-	v := wrapEntries(decoded)
-	if v.Kind != value.Array || !value.MayHaveOptionalEscapes(value.ViewString(v.Text)) {
-		return v
-	}
-	text, offsets := g.FrameArena.NewBytes(len(v.Text))[:0], g.FrameArena.NewCodes(v.EntryCount+1)
-	offsets[0] = 0
-	for code := range uint32(v.EntryCount) {
-		stored := v.GetString(code)
-		text = value.AppendCanonicalEscapes(text, stored)
-		offsets[code+1] = uint32(len(text))
-		g.Meter.Charge(20 + 2*len(stored))
-	}
-	v.Text, v.Offsets = text, offsets
-	return v
+	return g.CanonicalizeArrays(wrapEntries(decoded))
 }
 
 // getPresentRows returns the position within the selection of each value of decoded.
