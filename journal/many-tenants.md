@@ -71,4 +71,21 @@ A cycle raises its claimed positions, confirms the claims that it used, and comm
 - **Confirming in the commit** would save one. But a claims partition that is rolled back between the claim and the commit would then go unnoticed for a whole upload, during which a retry can win the same claim.
 - **Batching a writer's pipelines** joins only calls that overlap, and the pipelines are staggered on purpose.
 
-Neither was built. Fewer, larger writers remain the way to fewer commits.
+- **Confirming in the deduplicators,** once for many writers' calls, would keep the guarantee. But it adds a transaction to each cycle of a small cluster, and a way to fail.
+
+None was built, because the writes do not bind. `experiments/measure_commits.sh` runs the three writes and four reads of 1,400 pipelines of 300 writers, which is the estimate for full size, against three members with 4 idle cores each
+and fsync on one shared disk. Three runs of 8 s each:
+
+| | as it is | without the confirmation |
+|---|---|---|
+| At 700 commits/s: median of a cycle's seven calls | 18, 19, 16 ms | 11, 12, 11 ms |
+| p99 | 51, 150, 158 ms | 170, 61, 126 ms |
+| Most commits/s | 2,831, 2,733, 2,947 | 4,492, 3,973, 3,975 |
+
+So the store takes four times the load, and leaving a write out does not move the p99. The members had no watchers and no network delay, and no change log was read. With one core for each member, one run gave 961 and 1,917 commits/s.
+The confirmation costs that much because it compares and writes a key for each shard.
+
+## Claim shards that split, which were not built
+
+A lookup probes every table of its shard. `go test ./internal/ingest/dedup -bench 'Index$' -benchtime 90000x` grows one of 8 shards to its part of 720 million claims, the estimate for full size, at an average of 1.9 µs a claim (one run).
+At 200,000 claims a second that is 0.4 cores over all shards, and under one even if the last claims cost twice the average. More shards would add calls to every cycle, and keys to every confirmation. A cluster that expects many more event IDs sets `--claim-shards` at its start.
