@@ -137,6 +137,32 @@ func (p *Peers) Follow(ctx context.Context) {
 	})
 }
 
+// OfferToEmptyQueueNodes gives the view to the queue nodes that have none whenever the metastore is silent, until ctx ends. A node with an empty
+// disk knows no peer to ask, and the other members of its partitions cannot rejoin without its answer.
+func (p *Peers) OfferToEmptyQueueNodes(ctx context.Context) {
+	p.views.client.etcd.StartBackground(ctx, func(ctx context.Context) {
+		for retry.Sleep(ctx, peerPollInterval) {
+			if !p.views.IsSilent() {
+				continue
+			}
+			view := p.views.GetView()
+			var group sync.WaitGroup
+			for _, peer := range view.ListNodes(clusterview.QueueRole) {
+				group.Go(func() { p.offerView(ctx, view, peer.URL) })
+			}
+			group.Wait()
+		}
+	})
+}
+
+func (p *Peers) offerView(ctx context.Context, view *clusterview.View, url string) {
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	if response, err := getTenantsRevision.Call(ctx, p.node.RPC, url, &struct{}{}); err == nil && response.Revision == 0 && !response.HasLoaded {
+		_, _ = confirmTenants.Call(ctx, p.node.RPC, url, &confirmTenantsRequest{Revision: view.GetPeerRevision(), SourceURL: p.node.URL}) // The next poll retries.
+	}
+}
+
 var errCatchingUp = apierror.New(apierror.Unavailable, "metastore_unavailable",
 	"this node has not reached a queue node or a catalog that confirms its API keys, so some may be revoked")
 
