@@ -104,8 +104,6 @@ type Dependencies struct {
 	Objects *objstore.Store
 	// SyncChangeLog returns once a restore of the metastore would bring back every change so far.
 	SyncChangeLog func(context.Context) error
-	// MarkQueueNodeRemoval lets a restore without the change log do without a queue node that is about to be removed.
-	MarkQueueNodeRemoval func(ctx context.Context, name string) error
 }
 
 // Queries is the client of the query coordinators.
@@ -169,7 +167,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	admin := adminapi.New(n, adminapi.Dependencies{
 		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,
 		Recovery: s.Metastore.Recovery, Documents: s.Metastore.DocumentStore,
-		Views: s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog, MarkQueueNodeRemoval: s.MarkQueueNodeRemoval,
+		Views: s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog,
 		Meters: s.meters, GetShard: s.getShard, RefreshView: s.authenticator.RefreshView,
 	})
 	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DocumentStore))

@@ -49,8 +49,6 @@ type Dependencies struct {
 	RefreshView func(context.Context) error
 	// SyncChangeLog returns once a restore of the metastore would bring back every change so far.
 	SyncChangeLog func(context.Context) error
-	// MarkQueueNodeRemoval lets a restore without the change log do without a queue node that is about to be removed.
-	MarkQueueNodeRemoval func(ctx context.Context, name string) error
 }
 
 // API serves the administration endpoints of one gateway.
