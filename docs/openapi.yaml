@@ -397,6 +397,50 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/searches:
+    get:
+      operationId: listSavedSearches
+      summary: List the saved searches.
+      tags: [dashboards]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearchList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/searches/{id}:
+    get:
+      operationId: getSavedSearch
+      summary: Get a saved search.
+      tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putSavedSearch
+      summary: Create or replace a saved search.
+      tags: [dashboards]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}, description: The ETag of an earlier reply. The reply is 412 if the saved search has changed since.}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSavedSearch
+      summary: Delete a saved search.
+      tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/alerts:
     get:
       operationId: listAlerts
@@ -1188,6 +1232,19 @@ components:
         title: {type: string}
         range: {type: string, description: "Default time range, such as 15m."}
         refresh_seconds: {type: integer, format: int64}
+        compare: {type: string, description: "Default offset of the earlier range that panels are compared with, such as 7d."}
+        variables:
+          type: array
+          maxItems: 20
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string, description: Panels read the value as the string parameter $name.}
+              values: {type: array, items: {type: string}, description: The choices.}
+              sql: {type: string, description: "A statement whose first column has the choices. With neither, the viewer types a value."}
+              all: {type: boolean, description: "Adds the choice All, for which the parameter is NULL."}
+              default: {type: string}
         panels:
           type: array
           items:
@@ -1195,10 +1252,25 @@ components:
             required: [title, sql]
             properties:
               title: {type: string}
-              sql: {type: string, description: "One statement, which may use $interval."}
+              sql: {type: string, description: "One statement, which may use $interval and the variables."}
               type: {type: string, description: "line, bar, stat, top or table (the default). A stored dashboard may have, and keep, another value."}
               unit: {type: string}
               width: {type: integer, format: int64}
+    SavedSearch:
+      type: object
+      required: [title]
+      properties:
+        id: {type: string, description: Set by the path.}
+        title: {type: string}
+        table: {type: string, description: "The table of search. Without sql, the default is logs."}
+        search: {type: string}
+        sql: {type: string, description: "One statement, in place of table and search."}
+        range: {type: string, description: "Default time range, such as 15m."}
+        columns: {type: array, items: {type: string}}
+    SavedSearchList:
+      type: object
+      required: [searches, stale]
+      properties: {searches: {type: array, items: {$ref: "#/components/schemas/SavedSearch"}}, stale: {type: boolean}}
     Alert:
       type: object
       description: A request's members from state on are ignored.

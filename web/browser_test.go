@@ -25,6 +25,7 @@ func TestBrowser(t *testing.T) {
 			"panels": testPanels, "links": testLinks, "drafts": testDrafts, "concurrent edits": testConcurrentEdits, "misread input": testMisreadInput,
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
+			"variables and comparison": testVariablesAndComparison, "tables and saved searches": testTablesAndSavedSearches,
 			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
 			"keys and deletions": testKeysAndDeletions,
 		} {

@@ -19,15 +19,20 @@ import (
 type commands struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version."`
 
-	Ingest   cli.IngestCommand   `cmd:"" group:"Events" help:"Store the events of files or standard input."`
-	Query    cli.QueryCommand    `cmd:"" group:"Events" help:"Run an SQL query."`
-	Context  cli.ContextCommand  `cmd:"" group:"Events" help:"Print the lines of one source around an event."`
-	Patterns cli.PatternsCommand `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
-	Alert    cli.AlertCommand    `cmd:"" group:"Events" help:"Create, test, list and silence alerts."`
-	Tables   cli.TablesCommand   `cmd:"" group:"Events" help:"List the tables that the key may use."`
-	Tail     cli.TailCommand     `cmd:"" group:"Events" help:"Print events as they arrive."`
-	Usage    cli.UsageCommand    `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
-	Deletion cli.DeletionCommand `cmd:"" aliases:"deletions" group:"Events" help:"Delete the events that match a condition, and follow their erasure."`
+	Ingest      cli.IngestCommand      `cmd:"" group:"Events" help:"Store the events of files or standard input."`
+	Query       cli.QueryCommand       `cmd:"" group:"Events" help:"Run an SQL query."`
+	Search      cli.SearchCommand      `cmd:"" group:"Events" help:"Print the newest events that match a search."`
+	Trace       cli.TraceCommand       `cmd:"" group:"Events" help:"Print the spans and logs of one trace."`
+	Export      cli.ExportCommand      `cmd:"" group:"Events" help:"Write all matching events as NDJSON."`
+	Context     cli.ContextCommand     `cmd:"" group:"Events" help:"Print the lines of one source around an event."`
+	Patterns    cli.PatternsCommand    `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
+	Alert       cli.AlertCommand       `cmd:"" group:"Events" help:"Create, test, list and silence alerts."`
+	Tables      cli.TablesCommand      `cmd:"" group:"Events" help:"List the tables that the key may use."`
+	Tail        cli.TailCommand        `cmd:"" group:"Events" help:"Print events as they arrive."`
+	Dashboard   cli.DashboardCommand   `cmd:"" group:"Events" help:"List, get, put and delete dashboards, as JSON files."`
+	SavedSearch cli.SavedSearchCommand `cmd:"" group:"Events" help:"List, get, put and delete saved searches, as JSON files."`
+	Usage       cli.UsageCommand       `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
+	Deletion    cli.DeletionCommand    `cmd:"" aliases:"deletions" group:"Events" help:"Delete the events that match a condition, and follow their erasure."`
 
 	Status  cli.StatusCommand  `cmd:"" group:"Administration" help:"Show nodes, partitions and tenants, and fail if the cluster has a problem."`
 	Tenant  cli.TenantCommand  `cmd:"" group:"Administration" help:"Create, change, list and delete tenants."`

@@ -7,8 +7,23 @@ type Dashboard struct {
 	// Range is the default time range as a duration before now, such as "15m".
 	Range string `json:"range,omitempty"`
 	// RefreshSeconds is the default refresh interval. Zero means no automatic refresh.
-	RefreshSeconds int     `json:"refresh_seconds,omitempty"`
-	Panels         []Panel `json:"panels"`
+	RefreshSeconds int `json:"refresh_seconds,omitempty"`
+	// Compare is the default offset of the earlier range that each panel is compared with, such as "7d". Empty means none.
+	Compare   string     `json:"compare,omitempty"`
+	Variables []Variable `json:"variables,omitempty"`
+	Panels    []Panel    `json:"panels"`
+}
+
+// Variable is a value that a dashboard's viewer chooses. Panels get it as the string parameter $Name.
+type Variable struct {
+	Name string `json:"name"`
+	// Values lists the choices, or the first column of SQL does. With neither, the viewer types a value.
+	Values []string `json:"values,omitempty"`
+	SQL    string   `json:"sql,omitempty"`
+	// AllowsAll adds the choice "All", for which the parameter is NULL.
+	AllowsAll bool `json:"all,omitempty"`
+	// Default is the first value shown. If it is empty, that is the first choice.
+	Default string `json:"default,omitempty"`
 }
 
 // Panel is one query of a dashboard.

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/term"
@@ -120,11 +122,14 @@ func parseTime(flag, value string, now time.Time) (*time.Time, error) {
 	return nil, fmt.Errorf("%s is %q: expected a time such as 2027-01-08T04:00:00Z or 2027-01-08, or an age such as 15m, 2h or 7d", flag, value)
 }
 
-// parseAge is time.ParseDuration that also reads a number of days.
+// parseAge is time.ParseDuration that also reads days and weeks.
 func parseAge(value string) (time.Duration, error) {
-	if last := len(value) - 1; last > 0 && value[last] == 'd' {
-		hours, err := time.ParseDuration(value[:last] + "h")
-		return 24 * hours, err
+	index := strings.LastIndexAny(value, "dw")
+	if index <= 0 {
+		return time.ParseDuration(value)
 	}
-	return time.ParseDuration(value)
+	countStart := strings.LastIndexAny(value[:index], "dw") + 1
+	hours, err := time.ParseDuration(value[countStart:index] + "h")
+	rest, restErr := parseAge(cmp.Or(value[:countStart]+value[index+1:], "0"))
+	return hours*map[byte]time.Duration{'d': 24, 'w': 7 * 24}[value[index]] + rest, cmp.Or(err, restErr)
 }

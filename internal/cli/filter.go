@@ -38,12 +38,8 @@ func (f rangeFlags) parseRange() (api.TimeRange, error) {
 	return api.TimeRange{Start: start, End: end}, errors.Join(startErr, endErr)
 }
 
-// listNewestEvents returns the newest events in time order, and their snapshot.
-func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter api.EventFilter, count int, options api.ReadOptions) ([]api.Event, int64, error) {
-	table, err := tenant.ParseTable(filter.Table)
-	if err != nil {
-		return nil, 0, err
-	}
+// formatPredicate returns the SQL for the Where and the Search of filter.
+func formatPredicate(filter api.EventFilter) string {
 	predicate := "true"
 	if strings.TrimSpace(filter.Where) != "" {
 		predicate = "(" + filter.Where + "\n)"
@@ -51,8 +47,17 @@ func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter a
 	if strings.TrimSpace(filter.Search) != "" {
 		predicate += " AND search('" + strings.ReplaceAll(filter.Search, "'", "''") + "')"
 	}
+	return predicate
+}
+
+// listNewestEvents returns the newest events in time order, and the reply that they are from.
+func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter api.EventFilter, count int, options api.ReadOptions) ([]api.Event, api.QueryResponse, error) {
+	table, err := tenant.ParseTable(filter.Table)
+	if err != nil {
+		return nil, api.QueryResponse{}, err
+	}
 	response, err := tenantClient.Query(ctx, api.QueryRequest{
-		SQL:         fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY _time DESC LIMIT %d", table.FormatSQL(), predicate, count),
+		SQL:         fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY _time DESC LIMIT %d", table.FormatSQL(), formatPredicate(filter), count),
 		TimeRange:   filter.TimeRange,
 		ReadOptions: options,
 	})
@@ -62,5 +67,5 @@ func listNewestEvents(ctx context.Context, tenantClient *client.Client, filter a
 		err = errors.Join(err, json.Unmarshal(row[0], &event.Time))
 		events = append(events, event)
 	}
-	return events, response.Stats.Snapshot, err
+	return events, response, err
 }

@@ -63,16 +63,8 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 	default:
 		err = rows.writeTable(streams.Output)
 	}
-	for _, warning := range response.Warnings {
-		streams.printNotice("Warning: %s.", warning)
-	}
 	stats := response.Stats
-	if stats.Stale {
-		streams.printNotice("The result is stale: snapshot %d may lack recent events.", stats.Snapshot)
-	}
-	if isLagging(stats) {
-		printLagNotice(streams, stats)
-	}
+	printCaveats(streams, response.Warnings, stats)
 	if c.Stats || isTerminal(streams.Output) {
 		streams.printNotice("%s in %.1f ms (snapshot %d; scanned %s and %s; %s cached; CPU %.1f ms, queued %.1f ms, throttled %.1f ms; ID %s)",
 			formatCount(int64(len(response.Rows)), "row"), stats.ElapsedMS, stats.Snapshot, formatCount(stats.RowsScanned, "row"),
@@ -104,6 +96,19 @@ func encodeParameters(texts map[string]string) map[string]json.RawMessage {
 		}
 	}
 	return values
+}
+
+// printCaveats prints the warnings of a reply, and says if it may lack recent events.
+func printCaveats(streams Streams, warnings []string, stats api.QueryStats) {
+	for _, warning := range warnings {
+		streams.printNotice("Warning: %s.", warning)
+	}
+	if stats.Stale {
+		streams.printNotice("The result is stale: snapshot %d may lack recent events.", stats.Snapshot)
+	}
+	if isLagging(stats) {
+		printLagNotice(streams, stats)
+	}
 }
 
 func isLagging(stats api.QueryStats) bool { return stats.DescribeLag() != "" }

@@ -23,7 +23,12 @@ const tailInterval = time.Second
 type TailCommand struct {
 	KeyFlags
 	filterFlags
-	Lines  uint16 `env:"-" short:"n" default:"10" help:"Number of events of the last hour to print first."`
+	Lines uint16 `env:"-" short:"n" default:"10" help:"Number of events of the last hour to print first."`
+	eventFormatFlag
+}
+
+// eventFormatFlag chooses how a command prints events.
+type eventFormatFlag struct {
 	Format string `env:"-" short:"o" default:"text" enum:"text,ndjson,json" help:"Output: text, or one JSON object per line with ndjson or json."`
 }
 
@@ -49,11 +54,11 @@ func (c *TailCommand) followEvents(ctx context.Context, tenantClient *client.Cli
 	if request.Cursor = response.Cursor; c.Lines > 0 {
 		filter := request.EventFilter
 		filter.Start = new(time.Now().Add(-time.Hour))
-		recent, snapshot, err := listNewestEvents(ctx, tenantClient, filter, int(c.Lines), api.ReadOptions{AllowStale: true, MinSnapshot: response.Stats.Snapshot})
+		recent, reply, err := listNewestEvents(ctx, tenantClient, filter, int(c.Lines), api.ReadOptions{AllowStale: true, MinSnapshot: response.Stats.Snapshot})
 		if err := errors.Join(err, c.writeEvents(streams.Output, recent)); err != nil {
 			return err
 		}
-		request.Cursor, request.AfterSnapshot = "", snapshot
+		request.Cursor, request.AfterSnapshot = "", reply.Stats.Snapshot
 	}
 	for wasLagging := false; response.HasMore || retry.Sleep(ctx, tailInterval); {
 		response, err = tenantClient.Tail(ctx, request)
@@ -79,7 +84,7 @@ func (c *TailCommand) followEvents(ctx context.Context, tenantClient *client.Cli
 	return nil
 }
 
-func (c *TailCommand) writeEvents(output io.Writer, events []api.Event) error {
+func (c eventFormatFlag) writeEvents(output io.Writer, events []api.Event) error {
 	buffered := bufio.NewWriter(output)
 	for _, event := range events {
 		formatEvent := formatEventAsJSON

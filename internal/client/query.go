@@ -21,13 +21,29 @@ func (c *Client) ListFieldValues(ctx context.Context, request api.FieldValuesReq
 
 // GetTrace returns the spans and logs of one trace.
 func (c *Client) GetTrace(ctx context.Context, traceID string, timeRange api.TimeRange) (api.TraceResponse, error) {
+	return c.FindTrace(ctx, TraceRequest{ID: traceID, TimeRange: timeRange})
+}
+
+// TraceRequest selects a trace. An empty table name stands for the built-in table.
+type TraceRequest struct {
+	ID, SpansTable, LogsTable string
+	api.TimeRange
+}
+
+// FindTrace is GetTrace with a choice of tables.
+func (c *Client) FindTrace(ctx context.Context, request TraceRequest) (api.TraceResponse, error) {
 	parameters := url.Values{}
-	for name, bound := range map[string]*time.Time{"start": timeRange.Start, "end": timeRange.End} {
+	for name, table := range map[string]string{"spans_table": request.SpansTable, "logs_table": request.LogsTable} {
+		if table != "" {
+			parameters.Set(name, table)
+		}
+	}
+	for name, bound := range map[string]*time.Time{"start": request.Start, "end": request.End} {
 		if bound != nil {
 			parameters.Set(name, bound.Format(time.RFC3339Nano))
 		}
 	}
-	return callForResponse[api.TraceResponse](ctx, c, http.MethodGet, "/v1/traces/"+url.PathEscape(traceID)+"?"+parameters.Encode(), nil)
+	return callForResponse[api.TraceResponse](ctx, c, http.MethodGet, "/v1/traces/"+url.PathEscape(request.ID)+"?"+parameters.Encode(), nil)
 }
 
 // Tail returns the events that became visible after the request's position.

@@ -36,6 +36,11 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	s.handleTenant("GET /v1/dashboards/{id}", tenant.ScopeRead, s.paceControlRequests(dashboards.ServeGet))
 	s.handleTenant("PUT /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(dashboards.ServePut))
 	s.handleTenant("DELETE /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(dashboards.ServeDelete))
+	searches := s.queryAPI.NewSavedSearches(s.Metastore.DocumentStore)
+	s.handleTenant("GET /v1/searches", tenant.ScopeRead, s.paceControlRequests(searches.ServeList))
+	s.handleTenant("GET /v1/searches/{id}", tenant.ScopeRead, s.paceControlRequests(searches.ServeGet))
+	s.handleTenant("PUT /v1/searches/{id}", tenant.ScopeQuery, s.paceControlRequests(searches.ServePut))
+	s.handleTenant("DELETE /v1/searches/{id}", tenant.ScopeQuery, s.paceControlRequests(searches.ServeDelete))
 	s.registerAlertRoutes(s.queryAPI.NewAlerts(s.evaluator))
 
 	s.mux.AddRoute("GET /{$}", serveWebAsset)

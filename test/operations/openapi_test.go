@@ -96,9 +96,10 @@ func testOpenAPI(t *testing.T, d *deployment) {
 
 	const admin, tenantPath = devclustertest.AdminToken, "/admin/v1/tenants/openapi"
 	c.call(200, admin, "PUT "+tenantPath, `{"limits": {"weight": 2, "retention": "24h"}}`)
-	c.call(200, admin, "PATCH "+tenantPath, `{"limits": {"weight": 3}}`)
+	c.call(200, admin, "PATCH "+tenantPath, `{"limits": {"weight": 3, "tables": {"logs": {"retention": "12h"}, "audit": {}}}}`)
 	created := c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["ingest", "query"]}`)
 	key := created["key"].(string)
+	c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["read"], "tables": ["audit"]}`)
 	c.checkDataOperations(key)
 	c.checkSettingsOperations(c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["admin", "read"]}`)["key"].(string))
 
@@ -185,11 +186,16 @@ func (c *apiChecker) checkDataOperations(key string) {
 	c.call(200, key, "GET /v1/usage/history?start=2027-01&format=csv", "")
 	c.call(200, key, "GET /v1/identity", "")
 	c.call(200, key, "GET /v1/tables", "")
-	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10,
+	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10, "compare": "7d",
+		"variables": [{"name": "a", "values": ["b"], "all": true, "default": "b"}, {"name": "c", "sql": "SELECT 1"}],
 		"panels": [{"title": "All", "sql": "SELECT count(*) FROM logs", "type": "stat", "unit": "ms", "width": 1}]}`)
 	c.call(200, key, "GET /v1/dashboards", "")
 	c.call(200, key, "GET /v1/dashboards/main", "")
 	c.call(200, key, "DELETE /v1/dashboards/main", "")
+	c.call(200, key, "PUT /v1/searches/errors", `{"title": "Errors", "search": "level:error", "range": "1h", "columns": ["service"]}`)
+	c.call(200, key, "GET /v1/searches", "")
+	c.call(200, key, "GET /v1/searches/errors", "")
+	c.call(200, key, "DELETE /v1/searches/errors", "")
 	c.checkAlertOperations(key)
 	c.call(403, key, "GET /admin/v1/status", "")
 }

@@ -6,8 +6,9 @@ import { formatMeasurement, formatValue } from '../lib/format.js';
 import { chooseStepMs, formatTime, getZoneOffsetMs } from '../lib/time.js';
 
 /** points maps the start of a bucket to its value. @typedef {{name: string, color: string, points: Map<number, number>}} Series */
-/** partialTimes has the start of each bucket that lacks some of its events.
- * @typedef {{type: 'bar' | 'line', series: Series[], interval: Interval, stepMs: number, partialTimes?: Set<number>, unit?: string}} ChartData */
+/** partialTimes has the start of each bucket that lacks some of its events. earlierSeries are drawn as dashed lines.
+ * @typedef {{type: 'bar' | 'line', series: Series[], earlierSeries?: Series[], interval: Interval, stepMs: number,
+ *   partialTimes?: Set<number>, unit?: string}} ChartData */
 
 const margin = { left: 54, right: 10, top: 8, bottom: 20 };
 const minDragPixels = 4;
@@ -16,8 +17,8 @@ const pointShape = 'm-1.5 0a1.5 1.5 0 0 0 3 0a1.5 1.5 0 0 0 -3 0';
 const tooltipFormat = { maximumFractionDigits: 0, maximumSignificantDigits: 7, roundingPriority: 'morePrecision' };
 
 /** Maps times and values to pixels. @param {ChartData} data @param {number} width @param {number} height */
-function createScale({ type, series, interval }, width, height) {
-  const times = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((a, b) => a - b);
+function createScale({ type, series, earlierSeries = [], interval }, width, height) {
+  const times = [...new Set([...series, ...earlierSeries].flatMap(({ points }) => [...points.keys()]))].sort((a, b) => a - b);
   let [minValue, maxValue] = [0, 0];
   for (const time of times) {
     const sums = { positive: 0, negative: 0 };
@@ -27,6 +28,8 @@ function createScale({ type, series, interval }, width, height) {
       [minValue, maxValue] = [Math.min(minValue, end), Math.max(maxValue, end)];
     }
   }
+  for (const value of earlierSeries.flatMap(({ points }) => [...points.values()]))
+    [minValue, maxValue] = [Math.min(minValue, value), Math.max(maxValue, value)];
   const minTickStep = (maxValue - minValue || 3) / (height > 130 ? 4 : 3);
   const magnitude = 10 ** Math.floor(Math.log10(minTickStep));
   const tickStep = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= minTickStep) ?? 10);
@@ -115,6 +118,13 @@ function drawLines({ series, stepMs, partialTimes }, { times, getX, getY }) {
   });
 }
 
+/** @param {ChartData} data @param {Scale} scale */
+function drawEarlierLines(data, scale) {
+  const lines = drawLines({ ...data, series: data.earlierSeries ?? [] }, scale);
+  for (const line of lines) line.classList.add('earlier');
+  return lines;
+}
+
 /** Returns the hatching that covers each partial bucket. @param {ChartData} data @param {Scale} scale */
 function drawPartialBuckets({ partialTimes, stepMs }, { getX }) {
   return [...(partialTimes ?? [])].map((time) => {
@@ -171,7 +181,13 @@ export function createChart(signal, onZoom) {
     scale = data && element.clientWidth > 0 ? createScale(data, element.clientWidth, element.clientHeight) : undefined;
     setChildren(
       svg,
-      data && scale ? [...drawAxes(data, scale), ...(data.type === 'bar' ? drawBars : drawLines)(data, scale)] : [],
+      data && scale
+        ? [
+            ...drawAxes(data, scale),
+            ...(data.type === 'bar' ? drawBars : drawLines)(data, scale),
+            ...drawEarlierLines(data, scale),
+          ]
+        : [],
     );
     setChildren(hatchings, data && scale ? drawPartialBuckets(data, scale) : []);
   }
@@ -203,7 +219,7 @@ export function createChart(signal, onZoom) {
     if (dragStartX !== undefined || bucket === undefined) return;
     showSelection(scale.getX(bucket), scale.getX(bucket + data.stepMs));
     const { unit } = data;
-    const items = data.series.map((series) => {
+    const items = [...data.series, ...(data.earlierSeries ?? [])].map((series) => {
       const value = series.points.get(bucket);
       return (
         value !== undefined &&

@@ -4,7 +4,7 @@
 import { createButton, createElement, setChildren } from '../lib/dom.js';
 import { formatCount, formatFraction, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric } from '../lib/json.js';
-import { formatRoute } from '../lib/route.js';
+import { formatRoute, getRoute, getTraceTables } from '../lib/route.js';
 import { formatTime, isTimestamp } from '../lib/time.js';
 
 /** getValue gives the sort key, and the cell unless there is renderCell.
@@ -85,7 +85,7 @@ export function createTable(columns, rows = []) {
 /** Returns the link to the annotated trace with the annotated span selected, or undefined if there is no trace.
  * @param {Annotation} annotation @param {Value} [writtenId] The value of the field with the trace ID, which the link keeps. */
 export function formatTraceLink({ trace_id: traceId, span_id: span }, writtenId) {
-  return traceId && formatRoute('traces', convertToText(writtenId) || traceId, { span });
+  return traceId && formatRoute('traces', convertToText(writtenId) || traceId, { span, ...getTraceTables(getRoute()) });
 }
 
 /** Returns the exact text of a field's value. The field with the trace ID links to its trace.

@@ -1,5 +1,6 @@
 /** @import { Child } from '../lib/dom.js' */
 /** @import { TimeRange } from '../lib/time.js' */
+/** @import { Parameters } from '../search/run.js' */
 /** @import { Dashboard, Panel } from './store.js' */
 import { createErrorNotice, getErrorMessage } from '../components/notice.js';
 import { ApiError } from '../lib/api.js';
@@ -15,13 +16,16 @@ import {
 } from '../lib/dom.js';
 import { formatRoute, navigateTo } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
+import { tables } from '../lib/tables.js';
 import { convertToBounds, parseDuration, resolveRange } from '../lib/time.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
 import { runStatement } from '../search/run.js';
 import { getSqlTable } from '../search/statement.js';
+import { listComparisonChoices } from './comparison.js';
 import { createPanel, panelTypes } from './panel.js';
 import { createDashboardInserter, createPanelInserter, listDashboards, updateDashboard } from './store.js';
+import { createVariablesEditor } from './variables.js';
 
 /** @param {number} selectedSeconds */
 export function createRefreshSelect(selectedSeconds) {
@@ -56,30 +60,40 @@ export function openFormDialog(title, children, onSave, ...buttons) {
 }
 
 /** @param {string} title @param {Dashboard} dashboard
- * @param {(settings: {title: string, range: string, refresh_seconds: number}) => Promise<unknown>} onSave @param {...Child} buttons */
+ * @param {(settings: Partial<Dashboard> & {title: string}) => Promise<unknown>} onSave @param {...Child} buttons */
 export function openSettingsEditor(title, dashboard, onSave, ...buttons) {
   const titleInput = createElement('input', { name: 'title', value: dashboard.title, required: true });
   const rangeInput = createElement('input', { name: 'range', value: dashboard.range || '15m', required: true });
   const refreshSelect = createRefreshSelect(dashboard.refresh_seconds ?? 0);
+  const compareSelect = createSelect('Comparison', listComparisonChoices(dashboard.compare || 'off'), dashboard.compare || 'off');
+  const variablesEditor = createVariablesEditor(dashboard.variables ?? []);
   async function saveSettings() {
     if (!(parseDuration(rangeInput.value) > 0))
       throw new Error(`time range is "${rangeInput.value}": expected a duration such as 15m`);
-    await onSave({ title: titleInput.value, range: rangeInput.value, refresh_seconds: Number(refreshSelect.value) });
+    const variables = variablesEditor.getVariables();
+    await onSave({
+      title: titleInput.value,
+      range: rangeInput.value,
+      refresh_seconds: Number(refreshSelect.value),
+      compare: compareSelect.value === 'off' ? undefined : compareSelect.value,
+      variables: variables.length > 0 ? variables : undefined,
+    });
   }
   const defaults = createElement(
     'div',
     'row',
     createLabel('Default time range', rangeInput),
     createLabel('Default refresh', refreshSelect),
+    createLabel('Default comparison', compareSelect),
   );
-  openFormDialog(title, [createLabel('Title', titleInput), defaults], saveSettings, ...buttons).classList.add('narrow');
+  openFormDialog(title, [createLabel('Title', titleInput), defaults, variablesEditor.element], saveSettings, ...buttons);
 }
 
 /** Throws if the gateway refuses the statement. An outage or a throttle does not prevent a save.
- * @param {string} sql @param {number} endMs @param {AbortSignal} signal */
-async function checkStatement(sql, endMs, signal) {
+ * @param {string} sql @param {number} endMs @param {AbortSignal} signal @param {Parameters} [parameters] */
+async function checkStatement(sql, endMs, signal, parameters) {
   try {
-    await runStatement(sql, { startMs: endMs - 1, endMs }, signal);
+    await runStatement(sql, { startMs: endMs - 1, endMs }, signal, undefined, parameters);
   } catch (error) {
     if (signal.aborted || (error instanceof ApiError && error.code === 'invalid_sql')) throw error;
   }
@@ -87,8 +101,8 @@ async function checkStatement(sql, endMs, signal) {
 
 /** Edits a panel next to a preview of it. storedSql may be saved again although it is invalid.
  * @param {Panel} panel @param {TimeRange} range @param {(panel: Panel) => Promise<unknown>} onSave
- * @param {{extraControl?: Child, storedSql?: string}} [options] */
-export function openPanelEditor(panel, range, onSave, { extraControl, storedSql } = {}) {
+ * @param {{extraControl?: Child, storedSql?: string, parameters?: Parameters}} [options] */
+export function openPanelEditor(panel, range, onSave, { extraControl, storedSql, parameters } = {}) {
   const controller = new AbortController();
   const renewPreviewSignal = createSignalSource(controller.signal);
   const interval = resolveRange(range);
@@ -101,7 +115,7 @@ export function openPanelEditor(panel, range, onSave, { extraControl, storedSql 
     String(Math.min(panel.width || 2, 4)),
   );
   const fieldCache = createFieldCache(
-    () => ({ table: getSqlTable(queryBox.getText()) ?? 'logs', ...convertToBounds(interval) }),
+    () => ({ table: getSqlTable(queryBox.getText()) ?? tables[0], ...convertToBounds(interval) }),
     controller.signal,
   );
   /** @type {ReturnType<typeof createQueryBox>} */
@@ -120,7 +134,10 @@ export function openPanelEditor(panel, range, onSave, { extraControl, storedSql 
   }
 
   function showPreview() {
-    const { element, refreshPanel } = createPanel({ ...getPanel(), title: 'Preview' }, { signal: renewPreviewSignal() });
+    const { element, refreshPanel } = createPanel(
+      { ...getPanel(), title: 'Preview' },
+      { signal: renewPreviewSignal(), parameters },
+    );
     setChildren(preview, [element]);
     refreshPanel(interval);
   }
@@ -128,7 +145,7 @@ export function openPanelEditor(panel, range, onSave, { extraControl, storedSql 
   async function savePanel() {
     const edited = getPanel();
     if (!edited.title.trim()) throw new Error('title is blank');
-    if (edited.sql !== storedSql) await checkStatement(edited.sql, interval.endMs, controller.signal);
+    if (edited.sql !== storedSql) await checkStatement(edited.sql, interval.endMs, controller.signal, parameters);
     await onSave(edited);
   }
 

@@ -1,21 +1,34 @@
 /** @import { Caveat } from '../components/caveats.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { TimeRange } from '../lib/time.js' */
+/** @import { Parameters } from '../search/run.js' */
 /** @import { Dashboard, Panel } from './store.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEmptyState, getErrorMessage, reportErrors } from '../components/notice.js';
+import { loadTables } from '../components/table-select.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
-import { bindShortcuts, createButton, createElement, createIconButton, setChildren, showToast } from '../lib/dom.js';
+import {
+  bindShortcuts,
+  createButton,
+  createElement,
+  createIconButton,
+  createSelect,
+  setChildren,
+  showToast,
+} from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
 import { copyLink, formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { createSignalSource, runPeriodically, waitFor } from '../lib/schedule.js';
 import { canEditDashboards } from '../lib/session.js';
-import { formatTime } from '../lib/time.js';
+import { tables } from '../lib/tables.js';
+import { formatTime, parseDuration } from '../lib/time.js';
 import { resolveAlignedRange } from '../search/run.js';
-import { buildCountSql } from '../search/statement.js';
+import { buildCountSql, inlineParameters } from '../search/statement.js';
+import { listComparisonChoices } from './comparison.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
 import { createPanel } from './panel.js';
 import { createPanelInserter, deleteDashboard, findPanel, listDashboards, updateDashboard } from './store.js';
+import { createVariableControl, getParameters, resolveVariables } from './variables.js';
 
 const reloadIntervalMs = 5000;
 const maxRefreshSeconds = 86_400;
@@ -32,8 +45,8 @@ function reportFailure(promise) {
   promise.catch((error) => showToast(getErrorMessage(error)));
 }
 
-/** @param {Dashboard} dashboard @param {number} index @param {TimeRange} range */
-function createPanelButtons(dashboard, index, range) {
+/** @param {Dashboard} dashboard @param {number} index @param {TimeRange} range @param {Parameters} parameters */
+function createPanelButtons(dashboard, index, range, parameters) {
   const panel = dashboard.panels[index];
   const conflictMessage = `panel "${panel.title}" was changed or deleted elsewhere`;
 
@@ -67,12 +80,12 @@ function createPanelButtons(dashboard, index, range) {
       range,
       (edited) =>
         applyChanges(dashboard, ({ panels }) => ({ panels: insertPanel(panels, edited, () => findEditedPanel(panels)) })),
-      { storedSql: panel.sql },
+      { storedSql: panel.sql, parameters },
     );
   }
 
   const searchButton = createIconButton('↗', 'Open in search', () =>
-    navigateTo(formatRoute('search', '', { q: panel.sql, ...range })),
+    navigateTo(formatRoute('search', '', { q: inlineParameters(panel.sql, parameters), ...range })),
   );
   if (!canEditDashboards()) return [searchButton];
   return [
@@ -93,15 +106,24 @@ function editSettings(dashboard) {
   const deleteButton = createButton('Delete dashboard', confirmDeletion, { class: 'danger' });
   /** @type {Record<string, unknown>} */
   const shown = { range: '15m', refresh_seconds: 0, ...dashboard };
+  /** @param {[string, unknown]} setting */
+  const isChanged = ([name, value]) => JSON.stringify(value) !== JSON.stringify(shown[name]);
   /** @param {Partial<Dashboard>} settings */
   const saveSettings = (settings) =>
-    applyChanges(dashboard, () => Object.fromEntries(Object.entries(settings).filter(([name, value]) => value !== shown[name])));
+    applyChanges(dashboard, () => Object.fromEntries(Object.entries(settings).filter(isChanged)));
   openSettingsEditor('Dashboard settings', dashboard, saveSettings, deleteButton);
 }
 
 /** @param {HTMLElement} container @param {Dashboard} dashboard @param {string} staleReason @param {Route} route @param {AbortSignal} signal */
-function showDashboard(container, dashboard, staleReason, route, signal) {
+async function showDashboard(container, dashboard, staleReason, route, signal) {
   const range = getRouteRange(route, dashboard.range || '15m');
+  const variables = dashboard.variables
+    ? await resolveVariables(dashboard.variables, route, resolveAlignedRange(range), signal)
+    : [];
+  const parameters = getParameters(variables);
+  const requestedOffset = route.parameters.compare ?? dashboard.compare ?? '';
+  const offset = parseDuration(requestedOffset) > 0 ? requestedOffset : '';
+  const compareSelect = createSelect('Comparison', listComparisonChoices(offset || 'off'), offset || 'off');
   const requestedSeconds = Math.ceil(Number(route.parameters.refresh ?? dashboard.refresh_seconds)) || 0;
   const refreshSeconds = Math.min(Math.max(requestedSeconds, 0), maxRefreshSeconds);
   const timePicker = createTimePicker(updateParameters, signal);
@@ -111,8 +133,10 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
   const panels = dashboard.panels.map((panel, index) =>
     createPanel(panel, {
       signal,
+      parameters,
+      offset,
       onZoom: (interval) => zoomTo(interval, updateParameters),
-      buttons: createPanelButtons(dashboard, index, range),
+      buttons: createPanelButtons(dashboard, index, range, parameters),
     }),
   );
   /** @type {Set<object>} */
@@ -131,6 +155,8 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
     if (staleReason) messages.push(`The dashboard's definition may miss recent changes: ${staleReason}.`);
     /** @type {Caveat[]} */
     const caveats = messages.map((message) => ({ kind: 'stale', message }));
+    for (const { variable, error } of variables)
+      if (error) caveats.push({ kind: 'warning', message: `The choices of $${variable.name} could not be loaded: ${error}.` });
     setChildren(notice, [...caveats, ...listCaveats(...results)].map(createCaveatNotice));
   }
 
@@ -156,16 +182,20 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
   }
 
   function addPanel() {
-    const panel = { title: '', sql: buildCountSql('logs', ''), type: 'line', width: 2 };
+    const panel = { title: '', sql: buildCountSql(tables[0], ''), type: 'line', width: 2 };
     const insertPanel = createPanelInserter();
-    openPanelEditor(panel, range, (edited) =>
-      applyChanges(dashboard, (stored) => ({ panels: insertPanel(stored.panels, edited) })),
+    openPanelEditor(
+      panel,
+      range,
+      (edited) => applyChanges(dashboard, (stored) => ({ panels: insertPanel(stored.panels, edited) })),
+      { parameters },
     );
   }
 
   document.title = `${formatValue(dashboard.title, 60)} · Zorvane`;
   timePicker.setRange(range);
   refreshSelect.addEventListener('change', () => updateParameters({ refresh: refreshSelect.value }));
+  compareSelect.addEventListener('change', () => updateParameters({ compare: compareSelect.value }));
   bindShortcuts({ r: () => updateParameters({}), s: copyShownLink }, signal);
   setChildren(container, [
     createElement(
@@ -174,6 +204,7 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
       createElement('h1', '', formatValue(dashboard.title, 100)),
       updatedAt,
       timePicker.element,
+      compareSelect,
       refreshSelect,
       createElement(
         'div',
@@ -186,6 +217,7 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
     createElement(
       'div',
       'page-body',
+      variables.length > 0 && createElement('div', 'row variables', ...variables.map(createVariableControl)),
       notice,
       panels.length === 0 &&
         createEmptyState(
@@ -209,7 +241,7 @@ export function mountDashboard(container, initialRoute, pageSignal) {
       const { dashboards, staleReason } = await listDashboards(signal);
       const dashboard = dashboards.find(({ id }) => id === route.id);
       if (!dashboard) throw new Error(`dashboard "${route.id}" does not exist${staleReason ? ' in the last known list' : ''}`);
-      showDashboard(container, dashboard, staleReason, route, signal);
+      await showDashboard(container, dashboard, staleReason, route, signal);
       if (!staleReason) return;
       // A stale definition is replaced as soon as the current one can be loaded.
       do await waitFor(reloadIntervalMs, signal);
@@ -218,6 +250,7 @@ export function mountDashboard(container, initialRoute, pageSignal) {
     });
   }
 
+  loadTables(pageSignal);
   loadDashboard(initialRoute);
   return { update: loadDashboard };
 }

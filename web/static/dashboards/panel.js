@@ -1,7 +1,9 @@
 /** @import { QueryUpdate, Stats } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
+/** @import { Value } from '../lib/json.js' */
 /** @import { Interval } from '../lib/time.js' */
-/** @import { StatementResult } from '../search/run.js' */
+/** @import { Parameters, StatementResult } from '../search/run.js' */
+/** @import { Comparison } from './comparison.js' */
 /** @import { Panel } from './store.js' */
 import { createCaveatBadge, createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createChart, createSeriesLegend } from '../components/chart.js';
@@ -15,8 +17,9 @@ import { getResultEvents } from '../lib/event.js';
 import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric, spellsNumber } from '../lib/json.js';
 import { extractSeries, listValueIndexes } from '../lib/series.js';
-import { formatTime } from '../lib/time.js';
+import { formatTime, parseDuration } from '../lib/time.js';
 import { getBucketMs, runStatement } from '../search/run.js';
+import { addEarlierColumns, describeOffset, formatChange, listEarlierSeries, matchEarlierRows } from './comparison.js';
 
 /** @type {[string, string][]} */
 export const panelTypes = [
@@ -35,9 +38,17 @@ function createTruncationNote(shownCount, { rows }) {
   return rows.length > shownCount ? [createElement('div', 'truncation muted', text)] : [];
 }
 
+/** @param {Value | undefined} value @param {string | undefined} unit */
+function formatStat(value, unit) {
+  const isMeasurement = unit ? spellsNumber(value) : isNumeric(value);
+  return isMeasurement ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
+}
+
 /** The other columns are the value's label.
- * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit */
-function createTopList({ columns, rows, annotations }, valueIndex, unit) {
+ * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit @param {Comparison} [comparison] */
+function createTopList(result, valueIndex, unit, comparison) {
+  const { columns, rows, annotations } = result;
+  const earlierRows = comparison && matchEarlierRows(result, comparison);
   const visible = rows.slice(0, maxListRowCount);
   const maximum = Math.max(...visible.map((row) => Number(row[valueIndex])));
   const labelNames = columns.toSpliced(valueIndex, 1);
@@ -52,15 +63,23 @@ function createTopList({ columns, rows, annotations }, valueIndex, unit) {
           : labels.map((part) => formatValue(part)).join(' · ');
       const value = Number(row[valueIndex]);
       const cell = createElement('span', { title: convertToText(row[valueIndex]) }, formatMeasurement(value, unit));
-      return setMeter(createElement('div', 'top-value', createElement('span', 'name', label), cell), value / maximum);
+      const earlier = earlierRows?.[index]?.[valueIndex];
+      const title = `${formatValue(earlier ?? 'Not listed')} ${comparison?.label}`;
+      // A missing row may only lie beyond the statement's LIMIT.
+      const change =
+        earlierRows &&
+        createElement('span', { class: 'muted change', title }, earlier === undefined ? '–' : formatChange(value, earlier));
+      return setMeter(createElement('div', 'top-value', createElement('span', 'name', label), cell, change), value / maximum);
     }),
   );
 }
 
 /** Returns a panel that draws its query's result. A result that does not fit the panel's type is shown as a table.
+ * offset, such as 7d, also runs the query over the range that lies so much earlier.
  * @param {Panel} panel
- * @param {{signal: AbortSignal, buttons?: Child[], onZoom?: (interval: Interval) => void}} options */
-export function createPanel({ title, sql, type, unit, width }, { signal, buttons = [], onZoom }) {
+ * @param {{signal: AbortSignal, buttons?: Child[], onZoom?: (interval: Interval) => void, parameters?: Parameters,
+ *   offset?: string}} options */
+export function createPanel({ title, sql, type, unit, width }, { signal, buttons = [], onZoom, parameters, offset }) {
   const status = createElement('span', 'panel-status');
   const warnings = createElement('div', 'panel-warnings');
   const body = createElement('div', 'panel-body');
@@ -83,44 +102,58 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   const legend = createElement('div');
   /** @type {ReturnType<typeof createResultTable> | undefined} */
   let table;
+  let tableColumnCount = 0;
   /** outdatedReason is set once a later refresh has failed or is overdue.
    * @type {{stats: Stats, interval: Interval, loadedAtMs: number, outdatedReason?: string} | undefined} */
   let shownResult;
 
-  /** @param {StatementResult} result @param {Interval} interval @returns {HTMLElement[]} */
-  function renderResult(result, interval) {
+  /** @param {StatementResult} result @param {Interval} interval @param {Comparison} [comparison] @returns {HTMLElement[]} */
+  function renderResult(result, interval, comparison) {
     if (result.rows.length === 0) return [createEmptyState('No data')];
     const valueIndex = listValueIndexes(result).at(-1);
     if (type === 'stat') {
-      const value = result.rows[0].at(result.columns.findLastIndex((_, index) => !result.keyIndexes.includes(index)));
-      const isMeasurement = unit ? spellsNumber(value) : isNumeric(value);
-      const text = isMeasurement ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
-      return [createElement('div', { class: 'stat-value', title: formatValue(value) }, text), ...createTruncationNote(1, result)];
+      const statIndex = result.columns.findLastIndex((_, index) => !result.keyIndexes.includes(index));
+      const value = result.rows[0].at(statIndex);
+      const children = [createElement('div', { class: 'stat-value', title: formatValue(value) }, formatStat(value, unit))];
+      if (comparison) {
+        const earlier = (matchEarlierRows(result, comparison) ?? comparison.result.rows)[0]?.at(statIndex);
+        const text = [formatChange(value, earlier), `${formatStat(earlier, unit)} ${comparison.label}`]
+          .filter(Boolean)
+          .join(' · ');
+        children.push(createElement('div', 'muted change', text));
+      }
+      return [...children, ...createTruncationNote(1, result)];
     }
     if (type === 'line' || type === 'bar') {
       const plot = extractSeries(result, getBucketMs(interval));
       if (plot) {
-        chart.setData({ type, unit, interval, ...plot });
-        setChildren(legend, [createSeriesLegend(plot)]);
+        const earlierSeries = comparison && listEarlierSeries(plot.series, comparison, getBucketMs(interval), type === 'bar');
+        chart.setData({ type, unit, interval, earlierSeries, ...plot });
+        const note = earlierSeries?.length ? `dashed: ${comparison?.label}` : `no data ${comparison?.label}`;
+        const seriesLegend = createSeriesLegend(plot);
+        if (comparison) seriesLegend.append(createElement('span', 'faint', note));
+        setChildren(legend, [seriesLegend]);
         return [chart.element, legend];
       }
     }
     if (type === 'top' && valueIndex !== undefined && result.rows.every((row) => row[valueIndex] !== null))
-      return [createTopList(result, valueIndex, unit), ...createTruncationNote(maxListRowCount, result)];
+      return [createTopList(result, valueIndex, unit, comparison), ...createTruncationNote(maxListRowCount, result)];
     const events = getResultEvents(result);
     if (events) {
       const list = createEventList({ columns: ['service'] });
       list.appendEvents(events.slice(0, maxListRowCount));
       return [createElement('div', 'scroll', list.element), ...createTruncationNote(maxListRowCount, result)];
     }
-    table ??= createResultTable(result.columns);
-    table.setResult(result);
+    const shown = comparison ? addEarlierColumns(result, comparison) : result;
+    if (!table || tableColumnCount !== shown.columns.length)
+      [table, tableColumnCount] = [createResultTable(shown.columns), shown.columns.length];
+    table.setResult(shown);
     return [table.element];
   }
 
-  /** @param {StatementResult} result @param {Interval} interval */
-  function showResult(result, interval) {
-    const children = renderResult(result, interval);
+  /** @param {StatementResult} result @param {Interval} interval @param {Comparison} [comparison] */
+  function showResult(result, interval, comparison) {
+    const children = renderResult(result, interval, comparison);
     const scrollTop = body.firstElementChild?.scrollTop ?? 0;
     if (children[0] !== body.firstElementChild) setChildren(body, children);
     children[0].scrollTop = scrollTop;
@@ -130,6 +163,18 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   function showUpdate(interval, update, partial) {
     setChildren(status, [createProgressBadge(update)]);
     if (partial?.rows.length) showResult(partial, interval);
+  }
+
+  /** A failure leaves the panel without a comparison. @param {Interval} interval @returns {Promise<Comparison | string | undefined>} */
+  async function runComparison({ startMs, endMs }) {
+    if (!offset) return undefined;
+    const [offsetMs, label] = [parseDuration(offset), describeOffset(offset)];
+    try {
+      const earlierInterval = { startMs: startMs - offsetMs, endMs: endMs - offsetMs };
+      return { result: await runStatement(sql, earlierInterval, signal, undefined, parameters), offsetMs, label };
+    } catch (error) {
+      return `The comparison with ${label} failed: ${getErrorMessage(error)}.`;
+    }
   }
 
   /** Marks the result on display with the time at which it was loaded. @param {string} reason */
@@ -150,13 +195,24 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     /** Runs the query. After a temporary failure the last result stays, marked stale. @param {Interval} interval */
     async refreshPanel(interval) {
       try {
-        const result = await runStatement(sql, interval, signal, shownResult ? undefined : showUpdate.bind(null, interval));
+        const pendingComparison = runComparison(interval);
+        const result = await runStatement(
+          sql,
+          interval,
+          signal,
+          shownResult ? undefined : showUpdate.bind(null, interval),
+          parameters,
+        );
+        if (offset && !shownResult) showResult(result, interval);
+        const comparison = await pendingComparison;
+        signal.throwIfAborted();
         if (shownResult && body.querySelector('details[open]')) {
           setChildren(status, [createElement('span', 'badge', 'paused while an event is open')]);
           return;
         }
-        showResult(result, interval);
+        showResult(result, interval, typeof comparison === 'string' ? undefined : comparison);
         const caveats = listCaveats(result);
+        if (typeof comparison === 'string') caveats.push({ kind: 'warning', message: comparison });
         setChildren(status, caveats.filter(({ kind }) => kind !== 'warning').map(createCaveatBadge));
         setChildren(warnings, caveats.filter(({ kind }) => kind === 'warning').map(createCaveatNotice));
         shownResult = { stats: result.stats, interval, loadedAtMs: Date.now() };

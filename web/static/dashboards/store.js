@@ -3,7 +3,9 @@ import { parseJson } from '../lib/json.js';
 import { getSetting, setSetting } from '../lib/session.js';
 
 /** @typedef {{title: string, sql: string, type?: string, unit?: string, width?: number}} Panel */
-/** @typedef {{id: string, title: string, range?: string, refresh_seconds?: number, panels: Panel[]}} Dashboard */
+/** @typedef {{name: string, values?: string[], sql?: string, all?: boolean, default?: string}} Variable */
+/** @typedef {{id: string, title: string, range?: string, refresh_seconds?: number, compare?: string, variables?: Variable[],
+ *   panels: Panel[]}} Dashboard */
 
 /** @type {(keyof Panel)[]} */
 const panelMemberNames = ['title', 'sql', 'type', 'unit', 'width'];
@@ -85,14 +87,17 @@ export async function deleteDashboard(id) {
 /** @type {Dashboard} */
 export const defaultDashboard = { id: '', title: '', range: '15m', refresh_seconds: 10, panels: [] };
 
+/** The ID has none of the user's text, because IDs are not erased with their tenant. */
+export function generateDocumentId() {
+  return [...crypto.getRandomValues(new Uint32Array(2))].map((part) => part.toString(36)).join('');
+}
+
 /** Returns a function for the saves of one dialog, which stores a new dashboard and returns its ID. All its saves use one ID, because
- * one that failed may be stored. The ID has a random suffix, so that equal titles do not collide. */
+ * one that failed may be stored. */
 export function createDashboardInserter() {
-  let id = '';
+  const id = generateDocumentId();
   /** @param {Partial<Dashboard> & {title: string}} members */
   return async (members) => {
-    const prefix = (members.title.toLowerCase().match(/[a-z\d]+/g) ?? ['dashboard']).join('-').slice(0, 40);
-    id ||= `${prefix}-${crypto.getRandomValues(new Uint32Array(1))[0].toString(36)}`;
     await saveDashboard({ ...defaultDashboard, ...members, id });
     return id;
   };

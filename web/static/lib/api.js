@@ -171,7 +171,7 @@ async function readSnapshot(path, body, signal, onUpdate) {
 }
 
 /** Calls onUpdate while the query runs. Each update has the latest partial result, which is the same object until it changes.
- * @param {TimeBounds & {sql: string, cursor?: string}} request @param {AbortSignal} signal
+ * @param {TimeBounds & {sql: string, cursor?: string, params?: object}} request @param {AbortSignal} signal
  * @param {(update: QueryUpdate) => void} [onUpdate] @returns {Promise<QueryResult>} */
 export async function runQuery(request, signal, onUpdate) {
   const body = { ...request, annotate: true };
@@ -190,11 +190,16 @@ export async function runQuery(request, signal, onUpdate) {
   }
 }
 
-/** @param {string} traceId @param {AbortSignal} signal
+/** @param {string} traceId @param {Record<string, string>} tables @param {AbortSignal} signal
  * @returns {Promise<{spans: EncodedEvent[], logs: EncodedEvent[], warnings?: string[], stats: Stats}>} */
-export function getTrace(traceId, signal) {
+export function getTrace(traceId, tables, signal) {
   return readNewestSnapshot(
-    (allowStale, options) => requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=${allowStale}`, options),
+    (allowStale, options) =>
+      requestJson(
+        'GET',
+        `v1/traces/${encodeURIComponent(traceId)}?${new URLSearchParams({ ...tables, allow_stale: String(allowStale) })}`,
+        options,
+      ),
     signal,
   );
 }

@@ -2,6 +2,7 @@
 
 /** @import { Interval, TimeRange } from './time.js' */
 import { copyText } from './dom.js';
+import { isBuiltinTable } from './tables.js';
 import { convertToRange } from './time.js';
 
 /** @typedef {{page: string, id: string, parameters: Record<string, string | undefined>}} Route */
@@ -44,6 +45,13 @@ export function updateParameters(changes) {
 /** @param {Route} route @returns {TimeRange} */
 export function getRouteRange({ parameters }, defaultFrom = '15m') {
   return { from: parameters.from ?? defaultFrom, to: parameters.to ?? '' };
+}
+
+/** Returns the parameters that name the tables of a trace which is opened from route. A searched table that is not built in holds its logs.
+ * @param {Route} route @returns {Record<string, string>} */
+export function getTraceTables({ parameters: { table = 'logs', spans_table, logs_table } }) {
+  const logsTable = isBuiltinTable(table) ? logs_table : table;
+  return { ...(spans_table && { spans_table }), ...(logsTable && { logs_table: logsTable }) };
 }
 
 /** Copies a link to the current view with an absolute time range, so that the recipient sees the same events.

@@ -5,7 +5,6 @@ import { getSeriesColor } from './format.js';
 import { convertToText, isNumeric, spellsNumber } from './json.js';
 import { isTimestamp } from './time.js';
 
-const maxSeriesCount = 8;
 const dayMs = 86_400_000;
 
 /** Returns the end of a bucket. One that starts a month in some zone and has at least 28 days spans whole months.
@@ -36,7 +35,7 @@ export function listValueIndexes({ columns, rows, keyIndexes }) {
 /** Converts a result whose first column is a time into series: one for each value column and each combination of the other
  * columns' values. It keeps the largest series. It returns null if the result has no such form, or two rows for one point.
  * @param {StatementResult} result @param {number} maxStepMs Bounds the width of a point if the statement names no bucket width. */
-export function extractSeries(result, maxStepMs) {
+export function extractSeries(result, maxStepMs, maxSeriesCount = 8) {
   const { columns, rows, bucketMs, keyIndexes, wholeInterval } = result;
   const indexes = [...columns.keys()].slice(1);
   const valueIndexes = listValueIndexes(result);

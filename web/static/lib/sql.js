@@ -10,7 +10,7 @@
  * @typedef {{select: Select, qualifier: string} | {query: Token[]}} FilterTarget */
 /** @typedef {{name: string, query: Token}} WithItem */
 
-export const tables = ['logs', 'spans', 'events'];
+import { tables } from './tables.js';
 
 const tokenPattern = /--[^\n]*|\/\*.*?\*\/|(?:'[^']*'?)+|(?:"[^"]*"?)+|[\p{L}\p{N}_$.]+|\S/gsu;
 const clauseKeywords = new Set(

@@ -1,7 +1,8 @@
 /** @import { Field, FieldValue } from '../lib/api.js' */
 import { formatCount } from '../lib/format.js';
 import { convertToText } from '../lib/json.js';
-import { formatSearchWord, formatSqlName, isSql, tables } from './statement.js';
+import { formatSearchWord, formatSqlName, isSql } from './statement.js';
+import { tables } from '../lib/tables.js';
 
 /** @typedef {{label: string, detail: string, insertion: string}} Suggestion */
 /** @typedef {{listFields: () => Promise<Field[]>, listValues: (name: string) => Promise<FieldValue[]>}} CompletionSource */
@@ -44,7 +45,7 @@ export async function getSuggestions(text, cursorIndex, source) {
         insertion: `${formatSearchWord(convertToText(value))} `,
       }));
   } else if (isSqlText && /\bfrom\s+\w*$/i.test(before)) {
-    candidates = tables.map((label) => ({ label, detail: 'table', insertion: `${label} ` }));
+    candidates = tables.map((label) => ({ label, detail: 'table', insertion: `${formatSqlName(label)} ` }));
   } else {
     candidates = (await source.listFields()).map(({ name, kind }) => ({
       label: name,

@@ -4,15 +4,17 @@
 import { openRuleEditorForSearch } from '../alerts/editor.js';
 import { moveFocus } from '../components/event-list.js';
 import { getErrorMessage } from '../components/notice.js';
+import { createTableSelect } from '../components/table-select.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
 import { openAddToDashboard } from '../dashboards/editor.js';
 import { ApiError } from '../lib/api.js';
-import { bindShortcuts, copyText, createButton, createElement, createSelect, showToast } from '../lib/dom.js';
+import { bindShortcuts, copyText, createButton, createElement, showToast } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
 import { takeListPosition } from '../lib/list-position.js';
-import { copyLink, getRouteRange, updateParameters } from '../lib/route.js';
+import { copyLink, getRoute, getRouteRange, updateParameters } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
 import { canEditDashboards } from '../lib/session.js';
+import { tables } from '../lib/tables.js';
 import { convertToBounds, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { openContextDialog } from './context.js';
@@ -22,7 +24,8 @@ import { createFieldSidebar } from './field-sidebar.js';
 import { openPatternsDialog } from './patterns.js';
 import { createQueryBox } from './query-box.js';
 import { createResults } from './results.js';
-import { addFilter, buildCountSql, getSqlTable, isSql, tables } from './statement.js';
+import { openSavedSearches } from './saved.js';
+import { addFilter, buildCountSql, getSqlTable, isSql } from './statement.js';
 
 /** The columns parameter is a JSON array, because a field name can contain any separator.
  * @param {string | undefined} text @returns {string[] | undefined} */
@@ -32,6 +35,11 @@ function parseColumns(text) {
   } catch {
     return undefined;
   }
+}
+
+/** @param {Route} route */
+function findTable({ parameters: { q: text = '', table } }) {
+  return (isSql(text) && getSqlTable(text)) || table || tables[0];
 }
 
 /** @type {MountPage} */
@@ -71,11 +79,9 @@ export function mountSearch(container, initialRoute, pageSignal) {
     submitQuery,
     'level:error "timed out" http.status:>=500, or SELECT … FROM logs',
   );
-  const tableSelect = createSelect(
-    'Table',
-    tables.map((name) => [name, name]),
-    tables[0],
-  );
+  const tableSelect = createTableSelect(pageSignal, () => {
+    if (findTable(getRoute()) !== search.table) runSearch(getRoute());
+  });
   const timePicker = createTimePicker(submitQuery, pageSignal);
   const sidebar = createFieldSidebar(fieldActions);
   const results = createResults(fieldActions, (interval) => zoomTo(interval, submitQuery), pageSignal);
@@ -117,6 +123,15 @@ export function mountSearch(container, initialRoute, pageSignal) {
       );
   }
 
+  function showSavedSearches() {
+    openSavedSearches({
+      text: queryBox.getText(),
+      table: search.table,
+      range,
+      columns: parseColumns(getRoute().parameters.columns),
+    });
+  }
+
   function addToDashboard() {
     const { text, table } = search;
     const panel = isSql(text)
@@ -128,16 +143,16 @@ export function mountSearch(container, initialRoute, pageSignal) {
   /** @param {Route} route */
   async function runSearch(route) {
     const signal = renewSignal();
-    const { q: text = '', table: tableParameter = '', follow, columns } = route.parameters;
+    const { q: text = '', follow, columns } = route.parameters;
     const isSqlText = isSql(text);
-    const table = (isSqlText && getSqlTable(text)) || (tables.includes(tableParameter) ? tableParameter : tables[0]);
+    const table = findTable(route);
     range = getRouteRange(route);
     const isFollowing = Boolean(follow) && !isSqlText && !range.to;
     document.title = `${formatValue(text, 60) || 'Search'} · Zorvane`;
     queryBox.setText(text);
     timePicker.setRange(range);
-    tableSelect.value = table;
-    tableSelect.disabled = followButton.disabled = patternsButton.disabled = isSqlText;
+    tableSelect.selectTable(table);
+    tableSelect.element.disabled = followButton.disabled = patternsButton.disabled = isSqlText;
     followButton.setAttribute('aria-pressed', String(isFollowing));
     results.setLoading(true);
     try {
@@ -164,7 +179,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
     }
   }
 
-  tableSelect.addEventListener('change', () => submitQuery({ table: tableSelect.value, columns: '' }));
+  tableSelect.element.addEventListener('change', () => submitQuery({ table: tableSelect.element.value, columns: '' }));
   bindShortcuts(
     {
       '/': queryBox.focusInput,
@@ -182,7 +197,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
     createElement(
       'div',
       'toolbar',
-      tableSelect,
+      tableSelect.element,
       queryBox.element,
       createButton('Run', submitQuery, { class: 'primary', title: 'Run (Enter)' }),
       timePicker.element,
@@ -193,6 +208,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
         'button-group',
         createButton('Link', copyResultLink, { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Export', exportResult, { title: 'Export as CSV or NDJSON (e)' }),
+        createButton('Searches', showSavedSearches, { title: 'Open a saved search, or save this one' }),
         canEditDashboards() && createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
         canEditDashboards() &&
           createButton('Alert', () => openRuleEditorForSearch(queryBox.getText(), search.table), {

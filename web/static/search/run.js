@@ -18,6 +18,8 @@ import { expandInterval } from './statement.js';
 /** Gets each update, and the partial result if that has changed.
  * @typedef {(update: QueryUpdate, partial?: StatementResult) => void} UpdateHandler */
 
+/** The value of each $name of a statement. @typedef {Record<string, string | null>} Parameters */
+
 const maxBucketCount = 120;
 
 /** Returns the value of $interval. @param {Interval} interval */
@@ -52,8 +54,8 @@ function getCoveredInterval({ covered }, { startMs, endMs }) {
 
 /** Runs SQL that may use $interval over a time range.
  * @param {string} source @param {Interval} interval @param {AbortSignal} signal @param {UpdateHandler} [onUpdate]
- * @returns {Promise<QueryResult & StatementResult>} */
-export async function runStatement(source, interval, signal, onUpdate) {
+ * @param {Parameters} [parameters] @returns {Promise<QueryResult & StatementResult>} */
+export async function runStatement(source, interval, signal, onUpdate, parameters = {}) {
   const { sql, getSourcePosition } = expandInterval(source, getBucketMs(interval));
   const sentAtMs = Date.now();
   /** @type {PartialResult | undefined} */
@@ -67,7 +69,8 @@ export async function runStatement(source, interval, signal, onUpdate) {
     );
   }
   try {
-    const result = await runQuery({ sql, ...convertToBounds(interval) }, signal, onUpdate && forwardUpdate);
+    const params = Object.keys(parameters).length > 0 ? parameters : undefined;
+    const result = await runQuery({ sql, params, ...convertToBounds(interval) }, signal, onUpdate && forwardUpdate);
     const warnings = result.warnings ?? [];
     if (hasTimeCondition(sql)) {
       const range = formatRange(convertToRange(interval));

@@ -3,9 +3,8 @@
 /** @import { Select } from '../lib/sql.js' */
 /** @import { Value } from '../lib/json.js' */
 import { convertToText } from '../lib/json.js';
-import { isFilteredByQualify, listFilterTargets, listSelects, tables } from '../lib/sql.js';
-
-export { tables };
+import { isFilteredByQualify, listFilterTargets, listSelects } from '../lib/sql.js';
+import { formatTableName, tables } from '../lib/tables.js';
 
 const phrasePattern = /"(?:[^"\\]|\\.)*"/gs;
 const lineFields = ['message', 'msg', 'log', 'body'];
@@ -21,7 +20,7 @@ export function isSql(text) {
     /^(SELECT|WITH|EXPLAIN|DESCRIBE)\s/,
     /^select(\s*\*|\s+\w+\(|\s.*\b(from|form|logs|spans|events|where|limit|(group|order)\s+by)\b)/is,
     /^with\s.*(\bas\s*\(|\(\s*select\b)/is,
-    /^describe\s+(logs|spans|events)\b/i,
+    new RegExp(`^describe\\s+"?(${tables.join('|')})\\b`, 'i'),
   ].some((pattern) => pattern.test(statement));
 }
 
@@ -75,7 +74,8 @@ function addSqlPredicate(sql, formatPredicate) {
     }
     const { from, where, qualify } = target.select;
     const clause = isFilteredByQualify(target.select) ? qualify : where;
-    const readsOneTable = tables.includes(from[0].text) && !from.some(({ text }) => text === ',' || text === 'join');
+    const readsOneTable =
+      tables.includes(from[0].text.replaceAll('"', '')) && !from.some(({ text }) => text === ',' || text === 'join');
     const predicate = formatPredicate(target.qualifier, readsOneTable && clause === where);
     if (clause.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
     const [open, close] = clause.some(({ text }) => text === 'or') ? '()' : ['', ''];
@@ -134,7 +134,7 @@ export function buildTraceLogsSearch(traceId) {
 
 /** @param {string} table @param {string} search */
 export function formatSource(table, search) {
-  return `FROM ${table}${search.trim() && ` WHERE search(${quoteSql(search)})`}`;
+  return `FROM ${formatTableName(table)}${search.trim() && ` WHERE search(${quoteSql(search)})`}`;
 }
 
 /** @param {string} table @param {string} search @param {number} limit */
@@ -175,6 +175,15 @@ export function expandInterval(source, stepMs) {
       return sourcePosition;
     },
   };
+}
+
+/** Replaces each parameter outside of strings and comments by the literal of its value.
+ * @param {string} source @param {Record<string, string | null>} parameters */
+export function inlineParameters(source, parameters) {
+  return source.replace(/'[^']*'?|"[^"]*"?|--[^\n]*|\/\*.*?\*\/|(?<![\w$])\$(\w+)/gs, (token, name = '') => {
+    if (!Object.hasOwn(parameters, name)) return token;
+    return parameters[name] === null ? 'NULL' : quoteSql(parameters[name]);
+  });
 }
 
 /** Maps a position in a statement from buildEventsSql to a position in its search text. The server counts the decoded

@@ -4,13 +4,14 @@
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEmptyState, createErrorNotice } from '../components/notice.js';
 import { createTable, renderValue } from '../components/table.js';
+import { createTableSelect } from '../components/table-select.js';
 import { createTimePicker } from '../components/time-picker.js';
 import { getTrace } from '../lib/api.js';
 import { bindShortcuts, createElement, createSelect, setChildren, setMeter } from '../lib/dom.js';
 import { getDurationMs, getSpanSeverity } from '../lib/event.js';
 import { formatDuration, formatValue } from '../lib/format.js';
 import { restoreListPosition, takeListPosition, trackListPosition } from '../lib/list-position.js';
-import { formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
+import { formatRoute, getRouteRange, getTraceTables, navigateTo, updateParameters } from '../lib/route.js';
 import { convertToBounds, formatTime, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { createFieldCache } from '../search/field-cache.js';
@@ -62,7 +63,8 @@ function createSpanTable(spans) {
 
 /** Lists traces, or the spans that match a search. @type {MountPage} */
 export function mountTraceList(container, route, signal) {
-  const { q: text = '', order } = route.parameters;
+  const { q: text = '', order, spans_table: table = 'spans' } = route.parameters;
+  const tableSelect = createTableSelect(signal);
   const range = getRouteRange(route);
   const timePicker = createTimePicker((changes) => updateParameters({ q: queryBox.getText().trim(), ...changes }), signal);
   const orderSelect = createSelect(
@@ -73,7 +75,7 @@ export function mountTraceList(container, route, signal) {
     ],
     order === 'newest' ? order : '',
   );
-  const getFilter = () => ({ table: 'spans', ...convertToBounds(resolveRange(range)) });
+  const getFilter = () => ({ table, ...convertToBounds(resolveRange(range)) });
   const queryBox = createQueryBox(
     createFieldCache(getFilter, signal),
     submitQuery,
@@ -90,13 +92,13 @@ export function mountTraceList(container, route, signal) {
     const [, id] = /^(?:traceparent\s*[:=]\s*)?["']?(?:0x)?([\da-f-]{8,55})["']?$/i.exec(query) ?? [];
     const isTrace = id && (/^([\da-f]{16}){1,2}$|^[\da-f-]{55}$/i.test(id) || (await hasTrace(id)));
     if (signal.aborted) return;
-    if (isTrace) navigateTo(formatRoute('traces', id));
+    if (isTrace) navigateTo(formatRoute('traces', id, getTraceTables(route)));
     else updateParameters({ q: query, order: orderSelect.value });
   }
 
   /** A failure is reported by the search that then runs. @param {string} id */
   function hasTrace(id) {
-    return getTrace(id, signal).then(
+    return getTrace(id, getTraceTables(route), signal).then(
       ({ spans, logs }) => spans.length + logs.length > 0,
       () => false,
     );
@@ -104,11 +106,11 @@ export function mountTraceList(container, route, signal) {
 
   async function loadSpans() {
     const isNewestFirst = orderSelect.value !== '';
-    const sql = buildSpansSql(text, isNewestFirst);
+    const sql = buildSpansSql(table, text, isNewestFirst);
     try {
       const position = takeListPosition();
       const interval = position?.interval ?? resolveRange(range);
-      const { spans, result } = await listSpans(text, isNewestFirst, convertToBounds(interval), signal);
+      const { spans, result } = await listSpans(table, text, isNewestFirst, convertToBounds(interval), signal);
       status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching spans' : 'traces'}`;
       setChildren(caveats, listCaveats(result).map(createCaveatNotice));
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);
@@ -126,8 +128,17 @@ export function mountTraceList(container, route, signal) {
   }
 
   orderSelect.addEventListener('change', submitQuery);
+  tableSelect.selectTable(table);
+  tableSelect.element.addEventListener('change', () =>
+    updateParameters({ q: queryBox.getText().trim(), spans_table: tableSelect.element.value }),
+  );
   bindShortcuts({ '/': queryBox.focusInput, r: submitQuery }, signal);
-  container.append(createElement('div', 'toolbar', orderSelect, queryBox.element, timePicker.element), status, caveats, body);
+  container.append(
+    createElement('div', 'toolbar', orderSelect, queryBox.element, tableSelect.element, timePicker.element),
+    status,
+    caveats,
+    body,
+  );
   timePicker.setRange(range);
   queryBox.setText(getDraft('traces', text));
   signal.addEventListener('abort', () => saveDraft('traces', text, queryBox.getText()));

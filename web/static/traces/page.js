@@ -12,7 +12,7 @@ import { bindShortcuts, copyText, createButton, createElement, setChildren } fro
 import { decodeEvent, getSeverity, getSpanSeverity } from '../lib/event.js';
 import { formatDuration, formatQuantity, formatValue } from '../lib/format.js';
 import { convertToText } from '../lib/json.js';
-import { formatChangedRoute, formatRoute, updateParameters } from '../lib/route.js';
+import { formatChangedRoute, formatRoute, getRoute, getTraceTables, updateParameters } from '../lib/route.js';
 import { convertToRange, formatTime, parseNanoseconds } from '../lib/time.js';
 import { openContextDialog } from '../search/context.js';
 import { buildTraceLogsSearch } from '../search/statement.js';
@@ -26,7 +26,7 @@ function createLogList(logs) {
   const list = createEventList({
     columns: ['level', 'service'],
     isOldestFirst: true,
-    showContext: (event, occurrence) => openContextDialog('logs', event, occurrence),
+    showContext: (event, occurrence) => openContextDialog(getRoute().parameters.logs_table ?? 'logs', event, occurrence),
   });
   list.appendEvents(logs.slice(0, maxLogCount));
   return list.element;
@@ -39,7 +39,7 @@ function createLogSection(traceId, logs) {
     startMs: Date.parse(logs[0].time) - 1000,
     endMs: Date.parse(logs[logs.length - 1].time) + 1000,
   });
-  const href = formatRoute('search', '', { q: buildTraceLogsSearch(traceId), ...range });
+  const href = formatRoute('search', '', { q: buildTraceLogsSearch(traceId), table: getRoute().parameters.logs_table, ...range });
   const title = createElement('h2', '', logs.length > maxLogCount ? `First ${maxLogCount} logs` : 'Logs');
   return createElement(
     'section',
@@ -72,8 +72,9 @@ function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
 }
 
 /** @param {HTMLElement} container @param {Route} route @param {AbortSignal} signal */
-async function loadTrace(container, { id: traceId, parameters }, signal) {
-  const reply = await getTrace(traceId, signal);
+async function loadTrace(container, route, signal) {
+  const { id: traceId, parameters } = route;
+  const reply = await getTrace(traceId, getTraceTables(route), signal);
   const [spanEvents, logs] = [reply.spans.map(decodeEvent), reply.logs.map(decodeEvent)];
   const caveats = listCaveats(reply).map(createCaveatNotice);
   const refreshButton = createButton('Refresh', () => updateParameters({}), { title: 'Refresh (r)' });

@@ -6,6 +6,7 @@ import { getErrorMessage } from '../components/notice.js';
 import { runQuery } from '../lib/api.js';
 import { groupItems } from '../lib/collections.js';
 import { decodeEvent, getDurationMs, getResultEvents } from '../lib/event.js';
+import { formatTableName } from '../lib/tables.js';
 import { quoteSql } from '../search/statement.js';
 
 /** The span that stands for a trace in the list. @typedef {TelemetryEvent & {isRootMissing?: boolean}} ListedSpan */
@@ -15,26 +16,28 @@ const listedSpanCount = 100;
 const candidateTraceCount = 10_000;
 const isRootSql = 'event_parent_span_id() IS NULL';
 
-/** Selects the spans that match search, or root spans if it is empty. @param {string} search @param {boolean} isNewestFirst */
-export function buildSpansSql(search, isNewestFirst) {
+/** Selects the spans that match search, or root spans if it is empty.
+ * @param {string} table @param {string} search @param {boolean} isNewestFirst */
+export function buildSpansSql(table, search, isNewestFirst) {
   const predicate = search.trim() ? `search(${quoteSql(search)})` : isRootSql;
-  return `SELECT * FROM spans WHERE ${predicate} ORDER BY ${isNewestFirst ? '_time' : 'duration_ms'} DESC LIMIT ${listedSpanCount}`;
+  return `SELECT * FROM ${formatTableName(table)} WHERE ${predicate} ORDER BY ${isNewestFirst ? '_time' : 'duration_ms'} DESC LIMIT ${listedSpanCount}`;
 }
 
 /** Selects the slowest span of each trace that has no root in the range.
  * @param {TelemetryEvent | undefined} lastRoot The last of a full list. No span that sorts after it can enter that list.
- * @param {boolean} isNewestFirst */
-function buildRootlessSql(lastRoot, isNewestFirst) {
+ * @param {boolean} isNewestFirst @param {string} table */
+function buildRootlessSql(lastRoot, isNewestFirst, table) {
+  const source = `${formatTableName(table)} AS spans`;
   const key = isNewestFirst ? '_time' : 'duration_ms';
   const bound = lastRoot ? ` AND spans.${key} >= ${isNewestFirst ? quoteSql(lastRoot.time) : getDurationMs(lastRoot)}` : '';
   const columns = ['_time', 'service', 'name', 'duration_ms', 'status.code'].map(
     (name) => `arg_max(spans.${name}, coalesce(duration_ms, 0)) AS ${quoteSql(name === '_time' ? 'start' : name, '"')}`,
   );
   return `WITH candidates AS (
-      SELECT event_trace_id() AS trace_id, ${columns.join(', ')}, max(spans.${key}) AS sort_key FROM spans
+      SELECT event_trace_id() AS trace_id, ${columns.join(', ')}, max(spans.${key}) AS sort_key FROM ${source}
       WHERE NOT ${isRootSql}${bound} GROUP BY 1 ORDER BY sort_key DESC LIMIT ${candidateTraceCount})
     SELECT * FROM candidates WHERE trace_id IS NOT NULL AND trace_id NOT IN (
-      SELECT DISTINCT event_trace_id() FROM spans WHERE ${isRootSql} AND event_trace_id() IN (SELECT trace_id FROM candidates))
+      SELECT DISTINCT event_trace_id() FROM ${source} WHERE ${isRootSql} AND event_trace_id() IN (SELECT trace_id FROM candidates))
     ORDER BY sort_key DESC LIMIT ${listedSpanCount}`;
 }
 
@@ -48,22 +51,24 @@ async function listRootlessSpans(sql, bounds, signal) {
 }
 
 /** Returns the spans that match search or, if it is empty, one span of each trace: its root, or else its slowest.
- * @param {string} search @param {boolean} isNewestFirst @param {TimeBounds} bounds @param {AbortSignal} signal
+ * @param {string} table @param {string} search @param {boolean} isNewestFirst @param {TimeBounds} bounds @param {AbortSignal} signal
  * @returns {Promise<{spans: ListedSpan[], result: QueryResult}>} */
-export async function listSpans(search, isNewestFirst, bounds, signal) {
-  const result = await runQuery({ sql: buildSpansSql(search, isNewestFirst), ...bounds }, signal);
+export async function listSpans(table, search, isNewestFirst, bounds, signal) {
+  const result = await runQuery({ sql: buildSpansSql(table, search, isNewestFirst), ...bounds }, signal);
   const spans = getResultEvents(result) ?? [];
   if (search.trim()) return { spans, result };
 
   /** @type {string[]} */
   const warnings = [];
-  const rootless = await listRootlessSpans(buildRootlessSql(spans[listedSpanCount - 1], isNewestFirst), bounds, signal).catch(
-    (error) => {
-      signal.throwIfAborted();
-      warnings.push(`Traces without a root span are not listed: ${getErrorMessage(error)}`);
-      return [];
-    },
-  );
+  const rootless = await listRootlessSpans(
+    buildRootlessSql(spans[listedSpanCount - 1], isNewestFirst, table),
+    bounds,
+    signal,
+  ).catch((error) => {
+    signal.throwIfAborted();
+    warnings.push(`Traces without a root span are not listed: ${getErrorMessage(error)}`);
+    return [];
+  });
   /** @type {(span: TelemetryEvent) => number} */
   const getKey = isNewestFirst ? ({ time }) => Date.parse(time) : getDurationMs;
   const sorted = [...spans, ...rootless].sort((a, b) => getKey(b) - getKey(a));

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/zorvane/zorvane/internal/api"
+)
+
+// Export writes the selected events to output, as NDJSON. It retries only until it has written something.
+func (c *Client) Export(ctx context.Context, request api.ExportRequest, output io.Writer) error {
+	var copyErr error
+	readBody := func(body io.Reader) ([]byte, error) {
+		byteCount, err := io.Copy(output, body)
+		if err != nil && byteCount > 0 {
+			copyErr, err = fmt.Errorf("the export is incomplete after %d bytes: %w", byteCount, err), nil
+		}
+		return nil, err
+	}
+	if err := c.sendJSON(ctx, call{method: http.MethodPost, path: "/v1/export", readBody: readBody}, request, nil); err != nil {
+		return err
+	}
+	return copyErr
+}
