@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // readClaimOffsets returns the trim offset and the end offset of each claims partition.
@@ -36,11 +37,25 @@ func (h *harness) readClaimOffsets(ctx context.Context) (trimmed, ends map[uint3
 func (h *harness) waitUntilClaimsAreTrimmed() {
 	_, claimEnds, err := h.readClaimOffsets(h.t.Context())
 	require.NoError(h.t, err)
-	h.waitUntil("the claims have expired", func(ctx context.Context) error {
-		trimmed, _, err := h.readClaimOffsets(ctx)
-		for id, end := range claimEnds {
-			if trimmed[id] < end {
-				err = fmt.Errorf("partition %d is trimmed to %d: expected %d", id, trimmed[id], end)
+	h.waitUntil("the claims have expired", func(ctx context.Context) error { return h.checkClaimsAreTrimmed(ctx, claimEnds) })
+}
+
+func (h *harness) checkClaimsAreTrimmed(ctx context.Context, claimEnds map[uint32]uint64) error {
+	trimmed, _, err := h.readClaimOffsets(ctx)
+	for id, end := range claimEnds {
+		if trimmed[id] < end {
+			err = fmt.Errorf("partition %d is trimmed to %d: expected %d", id, trimmed[id], end)
+		}
+	}
+	return err
+}
+
+func (h *harness) waitUntilUnavailablePartitionsDrain() {
+	h.waitUntil("the partitions without a quorum drain", func(ctx context.Context) error {
+		status, err := h.Admin.GetClusterStatus(ctx)
+		for _, partition := range status.Partitions {
+			if partition.Error != "" && partition.State != "draining" {
+				err = fmt.Errorf("partition %d is %s", partition.ID, partition.State)
 			}
 		}
 		return err
@@ -144,15 +159,7 @@ func TestEventIDOutlastsAPartitionWithoutQuorum(t *testing.T) {
 	restartQueues := h.killNodes(added...)
 	sendAttempt(2)
 	restartWriters()
-	h.waitUntil("the partitions without a quorum drain", func(ctx context.Context) error {
-		status, err := h.Admin.GetClusterStatus(ctx)
-		for _, partition := range status.Partitions {
-			if partition.Error != "" && partition.State != "draining" {
-				err = fmt.Errorf("partition %d is %s", partition.ID, partition.State)
-			}
-		}
-		return err
-	})
+	h.waitUntilUnavailablePartitionsDrain()
 	time.Sleep(12 * time.Second) // The retries are committed, and many windows pass.
 	h.waitUntilClaimsAreTrimmed()
 	restartQueues()
@@ -161,4 +168,35 @@ func TestEventIDOutlastsAPartitionWithoutQuorum(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, response.Rows, 1)
 	}
+}
+
+// The writers die between the claims of records and their commit, together with the quorum of their partitions. Those claims cannot
+// expire, and neither can any later one. In the control, the writers die before they have read the records.
+func TestKnownBugClaimedRecordsWithoutQuorumStopTheExpiryOfClaims(t *testing.T) {
+	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1s"}})
+	added, writers := h.addDataQueueNodes(), h.listNames("writer")
+	owners, err := h.driver.CreateTenants(t.Context(), "claimed", 24, nil)
+	require.NoError(t, err)
+	var clients []*client.Client
+	for _, owner := range owners {
+		clients = append(clients, client.New(client.Config{URLs: h.GetGatewayURLs()[:1], Token: owner.Key}))
+	}
+	if !knownbugs.IsControl() {
+		h.setFailpoint("writer/before-upload", "error", writers...)
+		h.sendRound(clients, 0, 1)
+		time.Sleep(3 * time.Second) // The writers claim the records.
+	}
+	restartWriters := h.killNodes(writers...)
+	h.sendRound(clients, 1, 1)
+	h.killNodes(added...)
+	restartWriters()
+	h.waitUntilUnavailablePartitionsDrain()
+	_, claimEnds, err := h.readClaimOffsets(t.Context())
+	require.NoError(t, err)
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(200 * time.Millisecond) {
+		if err = h.checkClaimsAreTrimmed(t.Context(), claimEnds); err == nil || time.Now().After(deadline) {
+			break
+		}
+	}
+	knownbugs.ReportResult(t, err != nil, "the error after up to 30 windows is %v", err)
 }
