@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/controller/erasure"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/test/storedfiles"
@@ -217,12 +220,23 @@ func (m *deletionModel) runSteps() {
 	m.checkTail()
 }
 
+func signalRole(cluster *devclustertest.Cluster, role string, signal syscall.Signal) {
+	for _, node := range cluster.ListNodes(role) {
+		cluster.SignalNode(node.Name, signal)
+	}
+}
+
 func waitUntilErased(t *testing.T, owner *client.Client, ids ...string) {
 	t.Helper()
+	var stage api.ErasureStage
 	for _, id := range ids {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			deletion, err := owner.GetDeletion(t.Context(), id)
 			assert.NoError(collect, err)
+			if stage != deletion.WaitingFor {
+				stage = deletion.WaitingFor
+				t.Logf("%s: deletion %s has the stage %q", time.Now().Format(time.TimeOnly), id, stage)
+			}
 			assert.Equal(collect, api.DeletionErased, deletion.State, "waiting for %s", deletion.WaitingFor)
 		}, devclustertest.Timeout, pollInterval)
 	}
@@ -261,6 +275,7 @@ func TestDeletionsMatchTheirModel(t *testing.T) {
 		}
 		erasedSecrets = slices.AppendSeq(erasedSecrets, maps.Keys(m.secrets))
 	}
+	signalRole(cluster, "catalog", syscall.SIGTERM) // The tails would pin the replaced packs for two minutes.
 	for _, m := range models {
 		waitUntilErased(t, m.client, m.deletionIDs...)
 	}
@@ -277,4 +292,58 @@ func TestDeletionsMatchTheirModel(t *testing.T) {
 		require.Equal(t, len(m.events), storedCount)
 	}
 	require.NotEmpty(t, storedfiles.ListFilesWithText(cluster.Directory, models[0].events[0].Secret), "the search must find an event that stays")
+}
+
+func TestDeletionReachesCheckpointsAndHeldFilesAndIsLimited(t *testing.T) {
+	t.Parallel()
+	cluster, secret := startErasureCluster(t), strings.ToLower(cryptorand.Text())
+	key := createAdminKey(t, cluster, "acme", map[string]any{"query_timeout": "5s"})
+	owner := cluster.Admin.WithToken(key)
+	var body []byte
+	for index := range 600 {
+		body = fmt.Appendf(body, `{"timestamp": %d, "user": %q}`+"\n", time.Now().Unix()-int64(60*index+10), []string{secret, "kept"}[index%2])
+	}
+	_, err := owner.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: body})
+	require.NoError(t, err)
+	require.NoError(t, cluster.Admin.Compact(t.Context()))
+	waitForPanel := func(expected string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			response, err := owner.Query(t.Context(), api.QueryRequest{
+				SQL: "SELECT user, count(*) FROM logs WHERE _time > now() - INTERVAL 1 DAY GROUP BY 1 ORDER BY user = 'kept'", ReadOptions: api.ReadOptions{WaitForIngest: true},
+			})
+			require.NoError(collect, err)
+			require.Equal(collect, expected, fmt.Sprintf("%s", response.Rows))
+		}, devclustertest.Timeout, pollInterval)
+	}
+	require.Eventually(t, func() bool {
+		waitForPanel(fmt.Sprintf(`[[%q 300] ["kept" 300]]`, secret))
+		return strings.Contains(fmt.Sprint(storedfiles.ListFilesWithText(cluster.Directory, secret)), "checkpoints/acme")
+	}, devclustertest.Timeout, pollInterval)
+	setRetention := func(retention string) {
+		output, err := runAdminCommand(t, cluster, "tenant", "update", "acme", "retention="+retention, "--yes")
+		require.NoError(t, err, output)
+	}
+	setRetention("1s")
+	waitForPanel("[]")
+
+	signalRole(cluster, "compactor", syscall.SIGSTOP)
+	var ids []string
+	for range erasure.MaxAppliedDeletions {
+		deletion, err := owner.DeleteEvents(t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Search: secret}})
+		require.NoError(t, err)
+		ids = append(ids, deletion.ID)
+	}
+	single := client.New(client.Config{URLs: cluster.GetGatewayURLs(), Token: createAdminKey(t, cluster, "other", nil), MaxAttempts: 1})
+	request := api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Where: "true"}}
+	_, err = single.DeleteEvents(t.Context(), request)
+	require.NoError(t, err, "the limit is per tenant")
+	_, err = single.WithToken(key).DeleteEvents(t.Context(), request)
+	require.ErrorContains(t, err, "too_many_deletions")
+	signalRole(cluster, "compactor", syscall.SIGCONT)
+
+	waitUntilErased(t, owner, ids...)
+	require.Empty(t, storedfiles.ListFilesWithText(cluster.Directory, secret))
+	waitForPanel("[]")
+	setRetention("1d")
+	waitForPanel(`[["kept" 300]]`)
 }

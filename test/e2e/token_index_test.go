@@ -59,11 +59,9 @@ func listIndexObjects(cluster *devclustertest.Cluster, prefix string) (paths []s
 func TestTokenIndexServesLookupsIsRebuiltAndLeavesWithItsTenant(t *testing.T) {
 	t.Parallel()
 	const dayCount, maxOpenedFileCount = 140, 20
-	cluster := devclustertest.Start(t, devclustertest.Options{
-		Arguments:   []string{"--object-faults", "none"},
-		Environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=100ms"},
-	})
-	owner := cluster.Admin.WithToken(cluster.CreateTenant("large", map[string]any{"ingest_bytes_per_second": 1 << 30, "ingest_events_per_second": 1e7}))
+	cluster := startErasureCluster(t, "ZORVANE_SWEEP_INTERVAL=100ms", "ZORVANE_MAX_DATA_BYTES=67108864",
+		"ZORVANE_COMPACTION_INTERVAL=1s", "ZORVANE_MINUTE_TIER_INTERVAL=20s", "ZORVANE_HOUR_TIER_INTERVAL=40s")
+	owner := cluster.Admin.WithToken(createAdminKey(t, cluster, "large", map[string]any{"ingest_bytes_per_second": 1 << 30, "ingest_events_per_second": 1e7, "query_timeout": "10s"}))
 	backfillDays(t, owner, dayCount)
 	require.NoError(t, cluster.Admin.Compact(t.Context()))
 	cluster.SignalNode("compactor-0", syscall.SIGKILL)
@@ -107,7 +105,19 @@ func TestTokenIndexServesLookupsIsRebuiltAndLeavesWithItsTenant(t *testing.T) {
 	}
 	waitForIndexes()
 
-	_, err := cluster.Admin.DeleteTenant(t.Context(), "large")
+	// A deletion of events is erased only once the index that has their tokens is replaced.
+	headers, deletedID := listIndexObjects(cluster, tokenindex.HeaderPrefix), formatDayID(0)
+	deletion, err := owner.DeleteEvents(t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Search: deletedID}})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, deletion.Matched)
+	trace, err := owner.GetTrace(t.Context(), deletedID, api.TimeRange{})
+	require.NoError(t, err)
+	require.Empty(t, trace.Logs)
+	waitUntilErased(t, owner, deletion.ID)
+	require.NotSubset(t, listIndexObjects(cluster, tokenindex.HeaderPrefix), headers)
+	lookUp(1)
+
+	_, err = cluster.Admin.DeleteTenant(t.Context(), "large")
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		assert.Empty(collect, listIndexObjects(cluster, tokenindex.ObjectPrefix))

@@ -6,7 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/deletion"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
@@ -42,6 +46,24 @@ func TestCountOverManyFilesOpensOnlyThoseThatTheRangeCuts(t *testing.T) {
 	response := runQuery(t, cluster, newRequest("SELECT count(*) FROM logs"))
 	require.JSONEq(t, "[[100300]]", string(response.Result.Rows))
 	require.Zero(t, response.Stats.FilesScanned)
+}
+
+func TestCountOverManyFilesOpensThoseWithHiddenRows(t *testing.T) {
+	storage, files := createStorage(t, tinyFile)
+	predicate, err := deletion.EncodePredicate(plan.Request{SQL: "SELECT count(*) FROM logs WHERE sequence < 30"})
+	require.NoError(t, err)
+	locations, err := storage.Store.Put(t.Context(), "packs/predicate", predicate)
+	require.NoError(t, err)
+	for range 1000 {
+		storage.AddFile(logs, files[0])
+	}
+	files[0].Deletions = &catalogclient.Deletions{{Object: "packs/predicate", Locations: locations, Size: int64(len(predicate)), Checksum: crc32c.Checksum(predicate)}}
+	storage.AddFile(logs, files[0])
+	request := newRequest("SELECT count(*) FROM logs")
+	request.NoCache = true
+	response := runQuery(t, coordinatortest.NewCluster(storage, 1, defaultConfig), request)
+	require.JSONEq(t, "[[100170]]", string(response.Result.Rows))
+	require.EqualValues(t, 1, response.Stats.FilesScanned)
 }
 
 func BenchmarkCountOfAMonth(b *testing.B) {
