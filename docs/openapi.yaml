@@ -539,6 +539,27 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rules:
+    get:
+      operationId: getRules
+      summary: Get the drop and redact rules of the key's tenant.
+      tags: [settings]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/RuleList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putRules
+      summary: Replace all rules. They apply to new events within 5 s.
+      tags: [settings]
+      parameters: [{name: If-Match, in: header, schema: {type: string}, description: The ETag of an earlier reply. The reply is 412 if the rules have changed since.}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RuleList"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/RuleList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/keys:
     get:
       operationId: listOwnKeys
@@ -1003,6 +1024,7 @@ components:
       required: [accepted]
       properties:
         accepted: {type: integer, format: int64, description: Number of events.}
+        dropped: {type: integer, description: The events that a rule has dropped. They are not among the accepted ones.}
         untimed: {type: integer, format: int64, description: Events that had no usable time and have the time of receipt. Absent if there are none.}
         idempotent: {type: boolean, description: Present and false if a retry of this request would be stored again.}
     QueryRequest:
@@ -1391,6 +1413,7 @@ components:
       properties:
         id: {type: string}
         incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
+        rules_digest: {type: string, description: Present if the tenant has drop or redact rules.}
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
         deletion_snapshot: {type: integer, format: int64, description: The snapshot of the last deletion of events. No query reads an earlier one.}
         suspended: {type: boolean}
@@ -1516,6 +1539,23 @@ components:
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
         accepted_uid: {type: string, description: 'The UID under the other secret, during a rotation of the cluster secret.'}
         scopes: {type: array, items: {type: string}, description: The scopes of the key.}
+    RuleList:
+      type: object
+      required: [rules]
+      properties:
+        rules:
+          type: array
+          maxItems: 50
+          items:
+            type: object
+            required: [action]
+            properties:
+              action: {type: string, enum: [drop, redact]}
+              table: {type: string, description: "Without it, every table."}
+              search: {type: string, description: "The events, in search syntax. A drop rule needs it."}
+              field: {type: string, description: Limits a redact rule to this field and those nested in it.}
+              pattern: {type: string, description: The regular expression of a redact rule.}
+              replacement: {type: string, default: "[redacted]", description: $1 to $9 stand for groups.}
     UsageHistory:
       type: object
       required: [rows]
@@ -1581,6 +1621,7 @@ components:
               description: Accepted requests by the header Zorvane-Deduplication of their replies.
               required: [none, request, events]
               properties: {none: {type: integer, format: int64}, request: {type: integer, format: int64}, events: {type: integer, format: int64}}
+            dropped_events: {type: integer, format: int64}
             omitted_event_keys: {type: integer, format: int64, description: The sum of the header Zorvane-Omitted-Event-Keys.}
             queries: {type: integer, format: int64}
             throttles:

@@ -26,7 +26,7 @@ func TestBrowser(t *testing.T) {
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
 			"variables and comparison": testVariablesAndComparison, "tables and saved searches": testTablesAndSavedSearches,
-			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
+			"rules": testRules, "usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
 			"keys and deletions": testKeysAndDeletions,
 		} {
 			t.Run(name, func(t *testing.T) {

@@ -32,6 +32,7 @@ type commands struct {
 	Dashboard   cli.DashboardCommand   `cmd:"" group:"Events" help:"List, get, put and delete dashboards, as JSON files."`
 	SavedSearch cli.SavedSearchCommand `cmd:"" group:"Events" help:"List, get, put and delete saved searches, as JSON files."`
 	Usage       cli.UsageCommand       `cmd:"" group:"Events" help:"Print the billable usage of the key's tenant, by table and hour."`
+	Rules       cli.RulesCommand       `cmd:"" group:"Events" help:"Show and replace the rules that drop and redact new events."`
 	Deletion    cli.DeletionCommand    `cmd:"" aliases:"deletions" group:"Events" help:"Delete the events that match a condition, and follow their erasure."`
 
 	Status  cli.StatusCommand  `cmd:"" group:"Administration" help:"Show nodes, partitions and tenants, and fail if the cluster has a problem."`

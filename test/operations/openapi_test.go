@@ -149,6 +149,8 @@ func (c *apiChecker) checkSettingsOperations(key string) {
 	created := c.call(201, key, "POST /v1/keys", `{"scopes": ["read"], "name": "reader"}`)
 	c.call(403, created["key"].(string), "GET /v1/deletions", "")
 	c.call(200, key, "GET /v1/keys", "")
+	c.call(200, key, "PUT /v1/rules", `{"rules": [{"action": "drop", "table": "logs", "search": "noise"}, {"action": "redact", "field": "a", "pattern": "b", "replacement": ""}]}`)
+	c.call(200, key, "GET /v1/rules", "")
 	c.call(200, key, "DELETE /v1/keys/"+created["id"].(string), "")
 	c.call(200, key, "POST /v1/deletions", `{"table": "logs", "search": "absent", "dry_run": true}`)
 	deletion := c.call(200, key, "POST /v1/deletions", `{"table": "logs", "where": "absent = 1", "start": "2020-01-01T00:00:00Z", "reference": "42"}`)

@@ -27,6 +27,7 @@ import { clearForeignHistoryEntry, clearViews, formatLastView, markHistoryEntry,
 import { mountSearch } from './search/page.js';
 import { mountDeletions } from './settings/deletions.js';
 import { mountKeys } from './settings/keys.js';
+import { mountRules } from './settings/rules.js';
 import { mountCluster } from './status/cluster.js';
 import { mountUsage } from './status/usage.js';
 import { mountTraceList } from './traces/list.js';
@@ -43,6 +44,7 @@ const pages = [
   { name: 'alerts', title: 'Alerts', credentialKind: 'key', mount: mountAlertList, mountItem: mountAlert },
   { name: 'keys', title: 'Keys', credentialKind: 'key', mount: mountKeys },
   { name: 'deletions', title: 'Deletions', credentialKind: 'key', mount: mountDeletions },
+  { name: 'rules', title: 'Rules', credentialKind: 'key', mount: mountRules },
 ];
 
 const header = createElement('header', 'top-bar');

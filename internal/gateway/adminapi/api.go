@@ -114,6 +114,8 @@ func (a *API) ListTenantRoutes(count EventCounter) map[string]auth.Handler {
 		"GET /v1/keys":           a.listOwnKeys,
 		"POST /v1/keys":          a.createOwnKey,
 		"DELETE /v1/keys/{id}":   a.revokeOwnKey,
+		"GET /v1/rules":          a.getRules,
+		"PUT /v1/rules":          a.RecordTenantChange(a.putRules),
 		"GET /v1/deletions":      a.listDeletions,
 		"GET /v1/deletions/{id}": a.getDeletion,
 		"POST /v1/deletions": func(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {

@@ -104,7 +104,8 @@ func (u *usageWriter) appendRow(key usage.Key, row *usage.Row, byteHours int64) 
 		b = strconv.AppendInt(append(b, u.prefixes[4+index]...), count, 10)
 	}
 	b = strconv.AppendFloat(append(b, u.prefixes[10]...), float64(row.CPUMicroseconds)/1e6, 'f', -1, 64)
-	u.buffer, u.prefixes[0] = append(b, rowEnd...), u.rowSeparator
+	b = append(b, rowEnd...)
+	u.buffer, u.prefixes[0] = b, u.rowSeparator
 }
 
 func (u *usageWriter) flushBuffer() error {

@@ -77,6 +77,11 @@ func TestRulesApplyOnlyToWhatTheySelect(t *testing.T) {
 		api.Rule{Action: api.RuleDrop, Search: "noise"})
 }
 
+func TestDropIgnoresTheEscapesOfAnArray(t *testing.T) {
+	const others = `{"n":2,"a":[{"k":"v"}]} {"n":3,"a":[1]}`
+	requireResult(t, `{"n":1,"a":[{"k":"\u0076"}]}`+others, others, api.Rule{Action: api.RuleDrop, Search: "n:1 a.k:v"})
+}
+
 func TestDropReadsMoreRowsThanOneFrame(t *testing.T) {
 	const rowCount = batch.MaxRowGroupRows + 1001
 	events := decodeEvents(t, strings.Repeat(`{"level":"debug"}{"level":30}{"x":1}`, rowCount/3))

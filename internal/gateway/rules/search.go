@@ -93,7 +93,8 @@ func (b *batchInput) LoadVector(leaf *plan.Expression, rows []uint32) *vector.Ve
 	for index := range b.events.Columns {
 		if column := &b.events.Columns[index]; column.Name == leaf.Name {
 			if part, partPositions := b.loadColumn(column, rows); part != nil {
-				parts, positions, entryCount = append(parts, b.CanonicalizeArrays(part)), append(positions, partPositions), entryCount+part.EntryCount
+				part = b.CanonicalizeArrays(part).DropUnusedEntries(&b.StepArena)
+				parts, positions, entryCount = append(parts, part), append(positions, partPositions), entryCount+part.EntryCount
 			}
 		}
 	}
@@ -120,7 +121,7 @@ func (b *batchInput) LoadVector(leaf *plan.Expression, rows []uint32) *vector.Ve
 	return result
 }
 
-// loadColumn returns the values that column has in rows, with their positions in rows, or nil if there is none.
+// loadColumn returns the values that column has in rows, with their positions in rows, or nil if there is none. They have the whole dictionary.
 func (b *batchInput) loadColumn(column *batch.Column, rows []uint32) (values *vector.Vector, positions []uint32) {
 	capacity := min(len(rows), len(column.Rows))
 	indexes, positions := b.StepArena.NewCodes(capacity)[:0], b.StepArena.NewCodes(capacity)[:0]
@@ -150,7 +151,7 @@ func (b *batchInput) loadColumn(column *batch.Column, rows []uint32) (values *ve
 		values.Layout, values.Text, values.Offsets = vector.LayoutStrings, column.Dictionary.Data, column.Dictionary.Offsets
 		values.Codes, values.EntryCount, values.CodeLimit = vector.Gather(b.StepArena.NewCodes(count), column.Codes, indexes), column.Dictionary.Len(), column.Dictionary.Len()
 	}
-	return values.DropUnusedEntries(&b.StepArena), positions
+	return values, positions
 }
 
 func (b *batchInput) searchAllFields(call *plan.Expression, rows []uint32) *vector.Vector {
@@ -160,8 +161,8 @@ func (b *batchInput) searchAllFields(call *plan.Expression, rows []uint32) *vect
 		if !call.Kernel.Constraint.AllowsColumn(column.Name, valueKinds[column.Kind]) {
 			continue
 		}
-		var positions []uint32
-		if arguments[0], positions = b.loadColumn(column, rows); arguments[0] != nil {
+		if values, positions := b.loadColumn(column, rows); values != nil {
+			arguments[0] = values.DropUnusedEntries(&b.StepArena)
 			matches := b.ConvertToTruths(b.ApplyKernel(call, arguments))
 			for valueIndex, position := range positions {
 				states[position] |= uint32(matches.Truths[matches.Codes[valueIndex]] & 1)

@@ -1,0 +1,109 @@
+package adminapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/rules"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+)
+
+// listingBytesPerCompileMicrosecond charges the validation of rules to the tenant's rate of listings, which limits it to a tenth of a core.
+const listingBytesPerCompileMicrosecond = 40
+
+var (
+	emptyRuleList     = json.RawMessage(`{"rules":[]}` + "\n")
+	errRulesForbidden = apierror.New(apierror.Forbidden, "table_not_allowed", "rules can apply to every table, and this API key is limited to some")
+)
+
+// getRules returns the caller's rules.
+func (a *API) getRules(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+	if len(caller.AllowedTables) > 0 {
+		return errRulesForbidden
+	}
+	definition, err := a.Documents.GetCurrentRules(r.Context(), caller.Ref())
+	if err == nil {
+		writeRules(w, definition)
+	}
+	return err
+}
+
+func writeRules(w http.ResponseWriter, definition json.RawMessage) {
+	if definition == nil {
+		definition = emptyRuleList
+	}
+	w.Header().Set("ETag", metastore.Document{Definition: definition}.GetEntityTag())
+	httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, definition)
+}
+
+// putRules replaces the caller's rules. It succeeds once a restore would keep them.
+func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+	if len(caller.AllowedTables) > 0 {
+		return errRulesForbidden
+	}
+	var list api.RuleList
+	if err := httpapi.ReadJSON(r, &list); err != nil {
+		return err
+	}
+	definition, err := encodeRules(list, caller)
+	if err != nil {
+		return err
+	}
+	if err := a.Meters.GetOrCreate(caller.Tenant).RunListing(r.Context(), func() (int, error) {
+		start := time.Now()
+		_, err := rules.Compile(list)
+		return int(time.Since(start).Microseconds()) * listingBytesPerCompileMicrosecond, err
+	}); err != nil {
+		return err
+	}
+	if err := a.Documents.UpdateRules(r.Context(), caller.Ref(), func(stored json.RawMessage) (json.RawMessage, error) {
+		if bytes.Equal(stored, definition) {
+			return stored, nil
+		} else if stored == nil {
+			stored = emptyRuleList
+		}
+		return definition, metastore.RulesKind.CheckEntityTag(caller.ID, stored, r.Header.Get("If-Match"))
+	}); err != nil {
+		return err
+	}
+	if err := a.RefreshView(r.Context()); err != nil {
+		return err
+	}
+	if err := a.waitForChangeLog(r.Context(), "the rules are in force, but a restore could undo them"); err != nil {
+		return err
+	}
+	writeRules(w, definition)
+	return nil
+}
+
+// encodeRules returns the stored form of list, or nil if it is empty. It resolves the names of tables in list.
+func encodeRules(list api.RuleList, caller auth.Caller) (json.RawMessage, error) {
+	if list.Rules == nil {
+		return nil, rules.NewInvalidError(`the body has no member "rules": {"rules": []} removes all rules`)
+	} else if len(list.Rules) == 0 {
+		return nil, nil
+	}
+	for index := range list.Rules {
+		if rule := &list.Rules[index]; rule.Table != "" {
+			table, err := caller.FindTable(rule.Table)
+			if err != nil {
+				return nil, rules.NewInvalidError("rules[%d]: %s", index, apierror.From(err).Message)
+			}
+			rule.Table = table.String()
+		}
+	}
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(list) // It has only strings.
+	if encoded.Len() > metastore.RulesKind.MaxBytes {
+		return nil, rules.NewInvalidError("the rules have %d bytes: the limit is %d", encoded.Len(), metastore.RulesKind.MaxBytes)
+	}
+	return encoded.Bytes(), nil
+}

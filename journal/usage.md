@@ -1,0 +1,55 @@
+# Usage that can be billed
+
+## The problem
+
+The only usage was the gateways' counters. They restart with their process and count each retry, so a rolling restart took a tenant's `accepted_events` from
+532,803 to 5,100. A deleted tenant had none. The design size is 40,000 tenants for 13 months, at 450 commits a second: 460 million hourly rows.
+
+## Where the counts come from
+
+| option | why not, or what it costs |
+|---|---|
+| Gateways report what they acknowledge | Retries, hedges and lost replies make that differ from what is stored. Only a writer knows which copy won |
+| A counter key for each tenant in the commit's transaction | About 130 more writes in each commit, and conflicts between writers |
+| Sum the files' row counts when asked | Compaction mixes hours, and expiry and deletion remove the evidence |
+| Follow the metastore's watch | The history is compacted within minutes, so a controller outage would lose commits |
+| **Sizes in the writer's entry, summed up to a watermark** | One varint for each segment. The row counts were there already |
+
+None of the others was built. With a watermark, an entry must not disappear before it is counted. There were three ways to ensure that:
+
+1. The swap that deletes an entry first stores its usage. That makes retention and compaction depend on one more upload, also when the store is full.
+2. That swap copies the usage into a record in the metastore. At full size that is about a megabyte a minute beside the commits, and a third place that a listing must read.
+3. **The entry stays, empty, until the watermark passes it.** No other task waits, and the change to the swapper is one condition.
+
+With that condition removed, the simulation in `internal/controller/metering` fails at its first seeds. Every fault test now ends by comparing usage with the listed files.
+
+A record has its request's size and event count, and is billed in proportion to its remaining rows. So the writer's removal of duplicate events, a quarantine replay
+and a drop rule need no code of their own. Exact sizes for each event would need a column, and have no meaning for OTLP's shared attributes.
+
+The hour is that of the commit, by the clock log. The time of receipt would change closed hours after every backlog, and trust each gateway's clock.
+
+## Where they are stored
+
+Usage objects are packs of their own tier. So upload leases, repair, the scrub, backups, restores and garbage collection cover them unchanged, and the watermark
+is in the same transaction as the sums.
+
+The first design had an object of differences for each update, merged in levels. The stored bytes are a gauge of every table, so each difference would have had every
+row anyway. The current hour is therefore one object that each update rewrites: 1.4 MB for 40,000 tables. A day's hours merge once.
+
+An object's block index is in its entry, so a tenant's 400 days take one round of 400 range reads. It has at most 512 blocks, which bounds the entries: they
+have 4.1 MB for 6.35 GB of objects, at 13.8 bytes a row.
+
+## Query cost
+
+Query workers hold numbered batches, and the head's entry has the last counted number of each. A push would have needed the controller to hold its reply until
+the swap. A crash loses up to 10 s of one worker's cost, which errs in the tenant's favour. A worker that stops asks for an update first.
+
+## Measurements
+
+The figures are in [the manual](../docs/usage.md#size-and-speed). The listing of all tenants over 400 days is the slowest by far, at 2 million source rows a second against 5 million for
+one month: each page of 16 MiB starts with a read of all 400 objects. Larger pages or monthly summaries would help. Invoices read one month, so neither was built.
+
+## Suspension
+
+A suspended tenant's ingest gets 429, not 403, because agents discard a batch after a 403. It is a field of the tenant and not a limit, since a `PUT` of limits resets
+those that it omits. Retention keeps running: it is also a promise to delete.
