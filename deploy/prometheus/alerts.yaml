@@ -161,3 +161,8 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 1% of queries get 500 or 503."}
+      - alert: ZorvaneTenantAlertsNotEvaluated
+        expr: sum(zorvane_alert_rules{state="no_data"}) > 0.1 * sum(zorvane_alert_rules)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "More than 10% of the tenants' alert rules wait for ingest or for their queries."}

@@ -90,6 +90,7 @@ type AlertInstance struct {
 	Labels map[string]string `json:"labels,omitempty"`
 	Values map[string]string `json:"values,omitempty"`
 	// ActiveAt, StartsAt and EndsAt are the ends of the windows in which the instance appeared, fired and was resolved.
+	// The last two are not before the save of the rule.
 	ActiveAt time.Time `json:"active_at"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
 	EndsAt   time.Time `json:"ends_at,omitzero"`

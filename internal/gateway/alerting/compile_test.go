@@ -61,6 +61,11 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 		_, err := compileTestRule(t, definition, keyTables...)
 		require.ErrorContains(t, err, expected)
 	}
+	alertmanager := api.AlertDestination{Alertmanager: "https://b.test"}
+	for _, valid := range []api.AlertRule{{SQL: `SELECT 1 AS "4xx", 2 AS "5xx"`, AlertDestination: alertmanager}, {SQL: `SELECT 1 AS "服务", 2 AS "次数"`}} {
+		_, err := compileTestRule(t, valid)
+		require.NoError(t, err)
+	}
 	checkRefusal("sql is empty", api.AlertRule{})
 	checkRefusal("position 8", api.AlertRule{SQL: "SELECT FROM logs"})
 	checkRefusal("region", api.AlertRule{SQL: "SELECT 1 FROM logs WHERE region = $region"})
@@ -70,7 +75,7 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 	checkRefusal("every is 9s", api.AlertRule{SQL: sql, Every: tenant.Duration(9 * time.Second)})
 	checkRefusal("range is -1m", api.AlertRule{SQL: sql, Range: tenant.Duration(-time.Minute)})
 	checkRefusal(`"service" conflicts`, api.AlertRule{SQL: sql, Labels: map[string]string{"service": "a"}})
-	checkRefusal(`"a_b" conflicts with "a.b"`, api.AlertRule{SQL: `SELECT 1 AS "a.b", 2 AS a_b`})
+	checkRefusal(`"a_b" conflicts with "a.b"`, api.AlertRule{SQL: `SELECT 1 AS "a.b", 2 AS a_b`, AlertDestination: alertmanager})
 	checkRefusal(`"alertname" conflicts`, api.AlertRule{SQL: "SELECT 1 AS alertname"})
 	checkRefusal("webhook: host", api.AlertRule{SQL: sql, AlertDestination: api.AlertDestination{Webhook: "http://10.0.0.1/"}})
 	checkRefusal("at most one", api.AlertRule{SQL: sql, AlertDestination: api.AlertDestination{Webhook: "https://a.test", Alertmanager: "https://b.test"}})

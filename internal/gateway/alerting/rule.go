@@ -82,14 +82,17 @@ func checkDestination(destination api.AlertDestination, guard *notify.Guard) err
 	return nil
 }
 
-// checkNames requires that the columns and labels have different names, also in the form that an Alertmanager gets.
+// checkNames requires that the columns and labels have different names, in the form that the destination gets.
 func (r *Rule) checkNames(columns []string) error {
 	if len(columns) > maxColumnCount || len(r.Labels) > maxLabelCount {
 		return fmt.Errorf("the rule has %d columns and %d labels: the limits are %d and %d", len(columns), len(r.Labels), maxColumnCount, maxLabelCount)
 	}
 	earlierNames := map[string]string{nameLabel: nameLabel, tenantLabel: tenantLabel}
 	for _, name := range slices.Concat(columns, slices.Sorted(maps.Keys(r.Labels))) {
-		converted := notify.ConvertName(name)
+		converted := name
+		if r.Alertmanager != "" {
+			converted = notify.ConvertName(name)
+		}
 		switch earlier, exists := earlierNames[converted]; {
 		case exists:
 			return fmt.Errorf("the column or label %.100q conflicts with %.100q: rename it, with AS for a column", name, earlier)

@@ -161,7 +161,10 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 		case !i.isActive():
 		case matched != nil && slices.Equal(i.Tables, rule.Tables):
 			delete(newRows, i.Fingerprint)
-			fires := i.StartsAt.IsZero() && now.Sub(i.ActiveAt) >= rule.For.Duration()
+			if i.StartsAt.IsZero() { // The window is earlier if the clock was set back.
+				i.ActiveAt = getEarlierTime(i.ActiveAt, end)
+			}
+			fires := i.StartsAt.IsZero() && end.Sub(i.ActiveAt) >= rule.For.Duration()
 			if fires {
 				i.StartsAt, s.ChangedAt = now, now
 			}
@@ -189,7 +192,7 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 		if newRows[added.fingerprint] == nil {
 			continue
 		}
-		i := instance{Fingerprint: added.fingerprint, Labels: added.labels, Values: added.values, ActiveAt: now, Tables: rule.Tables, Snapshot: current.snapshot}
+		i := instance{Fingerprint: added.fingerprint, Labels: added.labels, Values: added.values, ActiveAt: end, Tables: rule.Tables, Snapshot: current.snapshot}
 		if rule.For == 0 {
 			i.StartsAt = now
 		}

@@ -123,6 +123,16 @@ func TestStateStaysWithinItsLimitsAndKeepsTheFiringInstances(t *testing.T) {
 	}
 }
 
+// The ends of windows are before the time of the save for as long as the rule's delay, or if the saving gateway's clock was ahead.
+func TestPendingTimeCountsWindowsThatEndBeforeTheRuleWasSaved(t *testing.T) {
+	rule, state := newTestRule(), State{}
+	rule.For, rule.UpdatedAt = tenant.Duration(20*time.Second), getWindowEnd(360)
+	for index, expected := range []api.AlertState{api.AlertPending, api.AlertPending, api.AlertFiring} {
+		state.applyResult(rule, newTestResult(rule, 1, "cart"), getWindowEnd(index), 0)
+		require.Equal(t, expected, state.Instances[0].getState())
+	}
+}
+
 func TestInstancesFireAlthoughTheirValuesHaveGrownBeyondTheLimit(t *testing.T) {
 	rule, state := newTestRule(), State{}
 	rule.For = tenant.Duration(10 * time.Second)

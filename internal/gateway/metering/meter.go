@@ -20,7 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// Each gateway limits a tenant's requests for dashboards and usage, which reach the metastore or every other gateway.
+// Each gateway limits a tenant's requests for dashboards, alerts and usage, which reach the metastore or every other gateway.
 const (
 	controlRequestsPerSecond = 50
 	controlRequestBurst      = 500
@@ -83,13 +83,13 @@ func NewMeters(registry prometheus.Registerer) *Table[Meter] {
 	return meters
 }
 
-// AdmitControlRequest returns a throttle if the tenant sends too many requests for dashboards and usage.
+// AdmitControlRequest returns a throttle if the tenant sends too many requests for dashboards, alerts and usage.
 func (m *Meter) AdmitControlRequest() error {
 	if m.controlLimiter.Allow() {
 		return nil
 	}
 	return apierror.New(apierror.Throttled, codeRequestRateExceeded,
-		"tenant %q exceeds %d requests per second for dashboards and usage", m.tenantID, controlRequestsPerSecond)
+		"tenant %q exceeds %d requests per second for dashboards, alerts and usage", m.tenantID, controlRequestsPerSecond)
 }
 
 // AdmitChange returns a throttle if the tenant makes too many changes with the scope admin.

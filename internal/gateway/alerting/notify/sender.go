@@ -118,10 +118,15 @@ func (s *Sender) SendToAlertmanager(ctx context.Context, baseURL string, alerts 
 	return s.postJSON(ctx, parsed.JoinPath(alertmanagerPath).String(), "", posted)
 }
 
-var invalidNamePattern = regexp.MustCompile(`^[0-9]|^$|[^A-Za-z0-9_]`)
+var invalidCharacterPattern = regexp.MustCompile(`[^A-Za-z0-9_]`)
 
-// ConvertName returns name with an underscore for each character that an Alertmanager refuses in the name of a label.
-func ConvertName(name string) string { return invalidNamePattern.ReplaceAllString(name, "_") }
+// ConvertName returns name with an underscore for each character that an Alertmanager refuses in the name of a label, and before a leading digit.
+func ConvertName(name string) string {
+	if strings.IndexAny(name, "0123456789") == 0 {
+		name = "_" + name
+	}
+	return invalidCharacterPattern.ReplaceAllString(name, "_")
+}
 
 func convertNames(values map[string]string) map[string]string {
 	converted := make(map[string]string, len(values))
