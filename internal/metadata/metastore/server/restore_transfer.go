@@ -26,6 +26,8 @@ const (
 	restoreStream = "metastore/restore"
 	// The data directory has the received file until the member serves, and its source until the directory is emptied.
 	receivedFileName, receivedSourceName = "restore.db", "restore-source"
+	// receivingDirectoryName has the files that are still arriving.
+	receivingDirectoryName = "restore-receiving"
 	// memberStartTimeout is how long a restore waits for a member that does not answer.
 	memberStartTimeout = 15 * time.Second
 	// restoreStepTimeout bounds a member's sync of the file, and the creation of the cluster. It allows for several gigabytes.
@@ -51,6 +53,9 @@ func (m *member) getDataPath(name string) string { return filepath.Join(m.node.D
 
 // loadReceivedFile continues a restore that an earlier process of this member took part in.
 func (m *member) loadReceivedFile() error {
+	if err := os.RemoveAll(m.getDataPath(receivingDirectoryName)); err != nil {
+		return err
+	}
 	source, err := os.ReadFile(m.getDataPath(receivedSourceName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -65,7 +70,10 @@ func (m *member) loadReceivedFile() error {
 // receiveRestoreFile serves restoreStream.
 func (m *member) receiveRestoreFile(connection net.Conn) (err error) {
 	stream := idleTimeoutConnection{connection}
-	file, err := os.CreateTemp(m.node.DataDirectory, receivedFileName+".")
+	if err := os.MkdirAll(m.getDataPath(receivingDirectoryName), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(m.getDataPath(receivingDirectoryName), "")
 	if err != nil {
 		return err
 	}
