@@ -69,7 +69,10 @@ Built: a key per tenant that exists only in the bucket. The first objection abov
 with an entry, so repair, scrubbing, backups and garbage collection needed no change, and a restore that brings a tenant back finds its key.
 
 - Gateways have no credentials for the bucket, so catalogs serve the keys. They load all of them in the background, which keeps documents readable
-  when a gateway restarts during an outage of the bucket. Only a tenant's first save needs the bucket and a controller.
+  when a gateway restarts during an outage of the bucket.
+- The first version created a key at the tenant's first save. A browser test that saves a dashboard during an outage of the bucket then failed, and
+  release 0.2.0 had allowed that. The controller now creates each tenant's key when it sees the tenant, and a save asks for one only if it comes first.
+  The price is one small object and one entry for each tenant.
 - A restore can lose a key's entry while gateways still cache the key. They would then write documents that nobody could read after a restart. So the
   transaction that writes a document compares the entry.
 - A watcher that cannot get a key fails and starts again. Skipping the tenant would isolate it better, but an absent rule resolves its alerts.

@@ -180,6 +180,7 @@ func (t *term) run() {
 		group.Go(func() { t.scrubber.Run(ctx) })
 	}
 	group.Go(func() { t.indexes.Run(ctx) })
+	group.Go(func() { t.keys.Run(ctx) })
 	t.dispatcher.Run(ctx)
 	group.Wait()
 	t.quarantine.WaitForPasses()

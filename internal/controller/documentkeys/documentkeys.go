@@ -7,13 +7,26 @@ import (
 	"crypto/rand"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// A search for tenants without a key follows the last after minPause, and after idleRatio times its duration.
+	minPause          = 50 * time.Millisecond
+	idleRatio         = 100
+	uploadConcurrency = 16
 )
 
 // Entries is the catalog's index.
@@ -32,28 +45,96 @@ type Manager struct {
 	AcquireName func(context.Context) (name string, release func(), err error)
 }
 
-// CreateKey gives owner a key, unless it has one. REQUIRES: cluster version 3.
+// Run gives every tenant a key soon after its creation, until ctx ends. So a tenant's first save needs neither the bucket nor a controller.
+func (m *Manager) Run(ctx context.Context) {
+	var delay retry.Backoff
+	for {
+		view, start := m.Views.GetView(), time.Now()
+		owners := m.listTenantsWithoutKey(view)
+		pause := max(minPause, idleRatio*time.Since(start))
+		var err error
+		for batch := range slices.Chunk(owners, swap.MaxEntryCount) {
+			if err = m.createKeys(ctx, batch); err != nil {
+				break
+			}
+		}
+		if err != nil { // The controller's other tasks report an outage of the bucket or of the metastore.
+			if !delay.Wait(ctx) {
+				return
+			}
+			continue
+		}
+		if delay = (retry.Backoff{}); !retry.Sleep(ctx, pause) {
+			return
+		}
+		select {
+		case <-view.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Manager) listTenantsWithoutKey(view *clusterview.View) (owners []tenant.Ref) {
+	if view.ClusterVersion < release.ClusterVersion3 {
+		return nil
+	}
+	hasKey := m.listKeyOwners()
+	for owner := range view.Tenants() {
+		if !hasKey[owner.Ref()] {
+			owners = append(owners, owner.Ref())
+		}
+	}
+	return owners
+}
+
+func (m *Manager) listKeyOwners() map[tenant.Ref]bool {
+	hasKey := map[tenant.Ref]bool{}
+	for entry := range m.Entries.Entries(packmeta.TierKey, packmeta.TierKey) {
+		hasKey[entry.Segments[0].Tenant] = true
+	}
+	return hasKey
+}
+
+// CreateKey gives owner a key, unless it has one. It serves a save that precedes Run. REQUIRES: cluster version 3.
 func (m *Manager) CreateKey(ctx context.Context, owner tenant.Ref) error {
 	if _, exists := m.Entries.FindKeyEntry(owner); exists {
 		return nil
 	}
-	name, release, err := m.AcquireName(ctx)
-	if err != nil {
-		return err
+	return m.createKeys(ctx, []tenant.Ref{owner})
+}
+
+// createKeys uploads a key for each of owners, and commits in one swap those whose tenants still have none. The others become orphans.
+func (m *Manager) createKeys(ctx context.Context, owners []tenant.Ref) error {
+	packs := make([]*packmeta.Pack, len(owners))
+	for index := range owners {
+		name, releaseName, err := m.AcquireName(ctx)
+		if err != nil {
+			return err
+		}
+		defer releaseName()
+		packs[index] = &packmeta.Pack{Object: name, Size: packmeta.DocumentKeyBytes, Tier: packmeta.TierKey}
 	}
-	defer release()
-	secret := make([]byte, packmeta.DocumentKeyBytes)
-	_, _ = rand.Read(secret) // It never fails.
-	pack := &packmeta.Pack{
-		Object: name, Size: packmeta.DocumentKeyBytes, Tier: packmeta.TierKey,
-		Segments: []packmeta.Segment{{Tenant: owner, Size: packmeta.DocumentKeyBytes, Checksum: crc32c.Checksum(secret)}},
+	uploads, uploadCtx := errgroup.WithContext(objstore.MarkAsReclaim(ctx))
+	uploads.SetLimit(uploadConcurrency)
+	for index, pack := range packs {
+		uploads.Go(func() (err error) {
+			secret := make([]byte, packmeta.DocumentKeyBytes)
+			_, _ = rand.Read(secret) // It never fails.
+			pack.Segments = []packmeta.Segment{{Tenant: owners[index], Size: pack.Size, Checksum: crc32c.Checksum(secret)}}
+			pack.Locations, err = m.Objects.Put(uploadCtx, pack.Object, secret)
+			return err
+		})
 	}
-	if pack.Locations, err = m.Objects.Put(objstore.MarkAsReclaim(ctx), name, secret); err != nil {
-		return fmt.Errorf("upload %s: %w", name, err)
+	if err := uploads.Wait(); err != nil {
+		return fmt.Errorf("upload keys: %w", err)
 	}
 	return m.Swapper.Commit(ctx, func(builder *swap.Builder) error {
-		if _, exists := m.Entries.FindKeyEntry(owner); !exists { // Otherwise the object becomes an orphan.
-			builder.AddPack(pack, nil)
+		hasKey := m.listKeyOwners()
+		for index, pack := range packs {
+			if !hasKey[owners[index]] {
+				builder.AddPack(pack, nil)
+			}
 		}
 		return nil
 	})
