@@ -45,16 +45,27 @@ func TestSteadyStateLeavesNothingBehind(t *testing.T) {
 		_, err := h.Admin.PutTenant(t.Context(), owner.ID, map[string]any{"retention": "1s", "query_timeout": "1s"})
 		require.NoError(t, err)
 	}
-	h.waitUntilMetricIsBelow("zorvane_catalog_entries", 1, "catalog-0")
+	for tier := range packmeta.Tier(packmeta.TierCount) {
+		if tier != packmeta.TierUsage && tier != packmeta.TierKey { // These belong to the tenants, and do not expire with their events.
+			h.waitUntilMetricIsBelow(formatEntriesMetric(tier), 1, "catalog-0")
+		}
+	}
+	tenants, err := h.Admin.ListTenants(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, len(tenants), h.readMetric(formatEntriesMetric(packmeta.TierKey), "catalog-0"))
 	h.waitUntilMetricIsBelow(claimsMetric, claimBytes*0.9, "queue-0")
-	h.waitUntil("no pack is left", func(context.Context) error {
+	h.waitUntil("only the packs of usage and keys are left", func(context.Context) error {
 		for _, store := range h.ListNodes("object-store") {
-			if packs := listPacks(t, store.DataDir); len(packs) > 0 {
-				return fmt.Errorf("%s has %d packs", store.Name, len(packs))
+			if packs, expectedCount := listPacks(t, store.DataDir), int(h.readMetric("zorvane_catalog_entries", "catalog-0")); len(packs) != expectedCount {
+				return fmt.Errorf("%s has %d packs: expected %d", store.Name, len(packs), expectedCount)
 			}
 		}
 		return nil
 	})
+}
+
+func formatEntriesMetric(tier packmeta.Tier) string {
+	return fmt.Sprintf(`zorvane_catalog_entries{tier=%q}`, tier)
 }
 
 func (h *harness) waitUntilMetricIsBelow(metricName string, limit float64, name string) {
