@@ -93,6 +93,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
+		group.Go(func() { replica.KeepDocumentKeys(ctx) })
 		group.Go(func() { tracker.Run(ctx) })
 		runPartitions := func(ctx context.Context, leadership *metastore.Leadership) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{

@@ -41,8 +41,9 @@ func (r *Replica) readSecret(ctx context.Context, flow objstore.Flow, entry pack
 	return secret, err
 }
 
-// keepDocumentKeys keeps the key of every tenant in memory until ctx ends, so that documents stay readable in an outage of the bucket.
-func (r *Replica) keepDocumentKeys(ctx context.Context) {
+// KeepDocumentKeys keeps the key of every tenant in memory until ctx ends, so that documents stay readable in an outage of the bucket.
+// REQUIRES: Manifests has a store.
+func (r *Replica) KeepDocumentKeys(ctx context.Context) {
 	for retry.Sleep(ctx, keyLoadInterval) {
 		var loads errgroup.Group
 		loads.SetLimit(keyLoadConcurrency)

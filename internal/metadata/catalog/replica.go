@@ -91,7 +91,6 @@ func (r *Replica) Run(ctx context.Context) {
 	group.Go(func() { r.serveReads(ctx) })
 	group.Go(func() { r.expireCommits(ctx) })
 	group.Go(func() { r.expireEpochs(ctx) })
-	group.Go(func() { r.keepDocumentKeys(ctx) })
 	for ctx.Err() == nil {
 		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
 			r.logger.Warn("entry watch ended; scanning again", "error", err)
