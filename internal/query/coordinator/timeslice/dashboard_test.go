@@ -204,3 +204,22 @@ func TestRefreshWithManyNewRowsDoesNotWaitForFills(t *testing.T) {
 		require.Less(x.t, time.Since(start), 10*time.Millisecond, "simulated time")
 	})
 }
+
+func TestPanelWithTooManyGroupsIsScannedWhileTheOthersKeepTheirSlices(t *testing.T) {
+	config := defaultConfig
+	config.CacheBytes = 1 << 20
+	runWithTable(t, 1, config, func(x *testTable) {
+		x.commitHistory(time.Hour, 4, 5000)
+		x.delayListings()
+		statements := []string{"SELECT sequence, message, count(*) FROM logs WHERE RANGE GROUP BY 1, 2 ORDER BY 1 LIMIT 3", panelStatements[0], panelStatements[2]}
+		for step := range 4 {
+			responses := x.checkDashboard(newDashboardRequests(panel{window: 2 * time.Hour, bucket: time.Hour}, statements))
+			require.GreaterOrEqual(x.t, responses[0].Stats.Scan.RowsScanned, int64(20_000))
+			for _, response := range responses[1:] {
+				require.True(x.t, step == 0 || response.Stats.Scan.RowsScanned == 10, "step %d scanned %d rows", step, response.Stats.Scan.RowsScanned)
+			}
+			time.Sleep(10 * time.Second)
+			x.commitEvents(10, time.Second, 5*time.Second)
+		}
+	})
+}
