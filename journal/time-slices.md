@@ -55,7 +55,8 @@ compacted files mix old and new rows. Only the leaves in which such a file has a
 
 **Searches for the newest rows keep one leaf.** Cells would forbid the early stop. Their rows carry their times, so the leaf can be trimmed.
 
-**The first query is an ordinary scan,** so that a single query costs what it did. The price is the second scan in the table. A first query that is still running when the start moves is restarted and waits for the fill.
+**A single first query is an ordinary scan,** so that a single query costs what it did. The price is the second scan in the table. A first query that is still running when the start moves is restarted and waits for the fill.
+The first queries of a dashboard later became [its fill](shared-scans.md).
 
 ## What was wrong at first
 
@@ -71,11 +72,56 @@ compacted files mix old and new rows. Only the leaves in which such a file has a
 A seeded test compares 14 kinds of panel with uncached scans through late and future events, compaction, expiry, hidden and returned files, restores, forgotten commits, replaced workers and corrupt checkpoints.
 It passed 200 further seeds on the first version. Of seven faults that were planted in the invalidation and the listings, its 12 seeds found six. The seventh, a compaction between the listings of two gaps, now has its own test.
 
+## Kept rows
+
+An unaligned start scanned 53 to 143 rows per new row. A merge sorts a row group by source and template, so the rows of 10 s are in every block of every column.
+
+| option | outcome |
+|---|---|
+| Narrower cells, or time bounds for each block | No gain: any cut needs the whole row group |
+| A worker's cache of the decoded rows near the start | By calculation 100 bytes a row, since it precedes the filter: 4 GB for two minutes of 300,000 events/s. It keeps the cost of each file |
+| Subtracting the rows that leave | Impossible for extremes and sketches |
+| **Cells that keep their matching rows** | Built. Only the fields that the plan aggregates. 1.0 rows per new row |
+
+Kept rows are a kind of piece that any merge aggregates, so rollups, late events and invalidation did not change. A refresh raises a bound in the first leaf, and aggregates up to 10 s of rows.
+The 1.0 omits those, and the background scans that keep the next 6 minutes. Tables above about 10,000 rows a second keep none, since 30 s would exceed the budget, and their row groups span only seconds.
+
+At first only a division kept rows, and checkpoints omitted them. With 140 dashboards, new workers then scanned 660 million rows, all at once, and 55% of the panels missed 1 s, with a p99 of 9.7 s.
+With the rows in the checkpoint and kept from the fill on, they scanned 104 million, and the p99 was 0.59 s in the first 5 s and 0.32 s in the next. Each is one run.
+
+## Large leaves
+
+At a quarter of the full size, 4,000 panels took 5.9 GB. By calculation, a distinct count has 16 KiB for each group in each of 100 to 200 leaves. Leaves are now compressed once, a window with large ones
+has as few as 16, and tenants get wider ones when the store is half full. The old rule aimed at the whole capacity, so it ended in evictions. With 140 small dashboards and their kept rows, 312 MB became 213.
+The price is more levels of division before an unaligned start. Large tenants were not measured again here.
+
+## Epochs after a restart of all catalogs
+
+| option | outcome |
+|---|---|
+| One key with the last swap that changed events | At full size a file expires every few seconds, so it would invalidate nearly always |
+| A record in each such swap | Exact after any outage, but a new stored format that every author of a swap must get right |
+| Saving the histories periodically | The swaps after the last save are unknown |
+| **Replaying the metastore's history** | Built. No new format, and the same classification as the live index |
+
+A catalog that inherits nothing scans the entries a second time, at the oldest retained revision, and applies the changes since. That covers 2 to 3 minutes. After a longer outage, dashboards fill again.
+
+## Where a warm panel's time goes
+
+The mean of 221-310 ms in the [main job](where-the-time-goes.md) was that of a period in which fills still ran: its p99 was 5.6-9.2 s, and a timeout counts 30 s. The 7-day panels read the row groups at their start, in each link.
+Now the median is 35-60 ms and the p99 105-130 ms for every window. A refresh reads 4 to 10 new files at once, and one read of the `s3` profile has a median of 25 ms and a p99 of 100 ms.
+
+With 140 dashboards and unaligned starts, a refresh takes 15-19 ms of worker CPU, with the idle cost. In its profile, scheduling and system calls are 30%, the final merge and rendering 13%, scans 10%, reads 9% and checkpoints 6%.
+Shared scans did not lower that fixed cost. With aligned starts and 100 tenants of about 50 events a second, whose refreshes mostly read nothing, release 0.2.0 took 19-25 ms, the first slices 10 ms and this design 11-12 ms, in one run each.
+
+## Panels that are too large
+
+A panel with millions of groups over 13 million rows ran beside two small ones and 20 dashboards, on 4 CPUs. The first load took 2.2-2.7 s for all three, since they shared its scan. After that it was an ordinary scan
+of 1.5-1.8 s, and the other two took 30-180 ms. The other dashboards' p99 stayed at 100-235 ms.
+
 ## What remains
 
-- An unaligned start scans the row groups that hold it, however few of their rows are needed: 131,072 rows against a small tenant's hundreds of new ones. Links multiply that. Narrower cells do not help, and a cache of those rows would.
-- A checkpoint is rewritten whole, about 0.4 MB a dashboard here. At 2,000 dashboards that is about 14 MB/s. Most leaves of a long window are unchanged.
-- A dashboard's first load scans twice. A hint from the client could make its first query the fill.
-- Groups of over 4 MiB get no slices, since one coordinator holds and merges them.
-- A writer's file of over 1 MiB is read by column, so panels share only the ranges that they have in common.
-- A restart of all catalogs at once refills every dashboard.
+- A checkpoint is rewritten whole, with its kept rows. Most leaves of a long window are unchanged.
+- Slices of over 1/32 of the cache are dropped, since one coordinator holds and merges them.
+- A search for whole events, or an aggregate that reads every field, keeps no rows.
+- An outage of all catalogs that exceeds the metastore's history refills every dashboard.

@@ -93,6 +93,8 @@ These are means of *after*, in runs 2 and 3. The earlier build does not report t
 
 ## What stands in the way
 
+[Shared scans](shared-scans.md) and [kept rows](time-slices.md#kept-rows) later addressed the first three.
+
 1. **The work of the first load.** The workers are busy, so they need less to do. The first query and the fill each scan the window, and every panel scans by itself.
    With 70 s of warm-up, the first load reaches into the judged periods. The script's default of 2 minutes was not measured here.
 2. **The workers' plateau at 17-18 of 32 cores.** The object stores take another 0.38 cores for each of theirs, on the same machine. Whether compute slots or reads set the plateau was not measured.

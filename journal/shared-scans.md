@@ -1,0 +1,69 @@
+# Shared scans and the queue of fills
+
+## Problem
+
+With [slices](time-slices.md), the [first load](where-the-time-goes.md) of 144 dashboards took at least 109 s on 32 cores. At a quarter of the full size (500 dashboards, 73 billion events,
+6 workers of 5 cores) it collapsed: 35,000 to 60,000 goroutines on each worker, the collector at 38% of the CPU, and no end after 21 minutes.
+
+A profile on 4 CPUs put only 41% of the workers' time in row groups. Most of the rest was requests to the object store, which took another 0.34 cores for each worker core.
+Each panel read each row group by itself, and the first query and the fill both read the window.
+
+## Result
+
+    zorvane dev --gateways 1 --object-stores 1
+    zorvane bench --tenants 20 --dashboards 20 --rate 20000 --windows mixed --late-fraction 0.002 --history-events 10000000 \
+        --duration 80s --report-interval 10s --no-compact
+
+The cluster and the driver shared 4 CPUs, and the history is 590 million events in links. Each column adds to the one before it, and is **one run**.
+The last is three, and has the token index off, whose jobs competed for the CPUs in the others. The driver checked every answer.
+
+| | before | shared scans, and no first scan | kept rows | the queue, compressed leaves, rows kept by the fill |
+|---|---|---|---|---|
+| The last 10 s with a panel over 1 s | 60-70 s | 20-30 s | 20-30 s | 10-30 s |
+| Worker CPU until then and in the next 10 s | 157 s | 72 s | 67 s | 57-64 s |
+| Failed panels | 33 | 0 | 0 | 0 |
+| Rows scanned per new row, warm | 110 | 53-84 | 1.0 | 1.0 |
+
+With `--tenants 140 --dashboards 140 --rate 40000` (1.4 billion events in 57,000 files) the three workers had at most 4,000 goroutines. Of the panels, 12% missed 1 s after 30 s, and none after 100 s.
+
+**The roofline.** A dashboard has 3.7 aggregations for each event. At 57 million rows per CPU-second, which is our cheapest, that is 65 ns an event. The last column takes about 100 ns, and the run with
+smaller files about 160. The earlier limit of 6 s for one shared pass was wrong: it assumed that eight panels compute as little as one. They share reads and `_time`, but few other columns.
+What remains above the roofline is requests (16% of the profile), allocation (11%), and splitting the row groups of slow tenants into cells.
+
+**The plateau at 17-18 of 32 cores** needs no limit in the workers to explain it. The object stores took 0.38 cores for each, and ingest, compactors and the driver the rest. On 4 CPUs the workers
+stayed at 2.3 cores in the same way. The `s3` profile also allows each store 5,500 reads a second. Neither was isolated on 32 cores.
+
+## Decisions
+
+**A shared scan is one plan with members.** Tasks, retries, memory limits and fair queues see one query, so none of them changed. Only the step that filters a row group knows the members.
+Two designs were rejected on paper. Sharing reads in the worker's cache needs panels to be at one row group at one time, and each asks for other ranges. An API for whole dashboards would not help Grafana.
+
+**Jobs meet in the coordinator, without a fixed delay.** An update registers before it lists files, and a batch starts when no update of the table is between two steps. A lone query waits for nothing.
+Files are grouped by the jobs that have them, so no job sees a file outside its listing, and a 15-minute panel does not wait for the old files of a 7-day one.
+
+**The members of a scan get one duration.** The size of a step follows the duration of the last. With their own clocks, panels would choose different steps and never share again.
+
+**After a failure each member scans alone.** The cause may be one plan's expression or memory, and this needs no attribution.
+
+**A first query is a fill only beside another.** Steps and cells would slow every single query, and a million groups need the workers' merge, which a fill lacks. Two new aggregations of one range within 250 ms
+are a dashboard. The first has then started a scan, and restarts. If that scan is small it continues, since a test showed that the restart read its only file twice.
+
+**Fills wait in their own queue.** The permits of scans expire after 5 s, and a tenant needs none beyond its fourth, so they bounded nothing here. Steps are ordered by the virtual time at which they would finish.
+The shortest remaining fill first would finish more dashboards sooner, but two tenants with a stream of small fills could starve a third.
+
+## What was wrong
+
+| | evidence | change |
+|---|---|---|
+| A worker that was out of memory turned the window's slices off for 10 minutes, so each refresh scanned everything | By reading, after the collapse | The error is returned, and the slices stay |
+| A refresh of over 8 million new rows was a fill, as every refresh of the largest tenant would be | By reading | Gaps of up to 90 s are a refresh |
+| A step's scan of new commits queued behind its own large scan | A scan of 250 rows waited 12-20 s | It runs as a refresh |
+| With saturated CPUs, gateways sent a tenant to a second coordinator, which repeated the fill for a minute after its last client | Two workers logged the same steps | Only the tenant's first worker continues without clients |
+| Deleting a checkpoint asked every store | 360 deletions a second for 22 writes | Only its locations |
+
+## What remains
+
+- A panel that arrives after the first step of its dashboard reads all files again.
+- In a shared scan, the token filters of a file prune only if every member has a filter.
+- A second coordinator still repeats a fill while its clients wait.
+- Under overload a large fill gets its first step, and so its first partial result, only after the smaller ones.
