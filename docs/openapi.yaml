@@ -296,6 +296,49 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/differences:
+    post:
+      operationId: listDifferences
+      summary: List the values of fields that distinguish the selected events from a baseline.
+      tags: [query]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/FieldsRequest"
+                - type: object
+                  properties:
+                    baseline:
+                      type: object
+                      description: "The events to compare with, apart from the selected ones. Without bounds it has those of the selection."
+                      properties: {where: {type: string}, search: {type: string}, start: {type: string, format: date-time}, end: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [differences, count, baseline_count, stats]
+                properties:
+                  differences:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        conditions: {type: array, items: {type: object, properties: {field: {type: string}, operator: {type: string, enum: ["=", ">=", "<"]}, value: {}}}}
+                        where: {type: string, description: The conditions as an SQL predicate.}
+                        count: {type: integer}
+                        baseline_count: {type: integer}
+                  count: {type: integer}
+                  baseline_count: {type: integer}
+                  warnings: {type: array, items: {type: string}}
+                  stats: {$ref: "#/components/schemas/QueryStats"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tail:
     post:
       operationId: tailEvents

@@ -80,11 +80,14 @@ func followDemoIncident(p *page) {
 	p.waitForText("tr:has(.badge.error)", "service=payments")
 	p.saveScreenshot("demo-alert")
 	evaluateJS[bool](p, `[...document.querySelectorAll('tr')].find(row => row.textContent.includes('service=payments')).querySelector('a').click(); true`)
-	for field, expected := range map[string]string{"version": "2.14.0", "region": "us-east-1"} {
-		p.clickText(".field > summary", field)
-		p.waitForText(".field[open] .top-value:first-child", expected)
-	}
+	p.waitForText(".event", "payments")
+	p.clickText(".toolbar button", "Differences")
+	p.waitForText("dialog tbody tr:first-child", "version = 2.14.0")
+	p.waitForText("dialog td", "region = us-east-1")
 	p.saveScreenshot("demo-cause")
+	p.clickText("dialog td a", "version = 2.14.0")
+	p.waitForCount("dialog", 0)
+	require.Equal(p.t, "level:error service:=payments version:=2.14.0", p.getQuery())
 	p.loadRoute("search?table=events&q=name:deploy")
 	p.waitForText(".event", "connection pool")
 }

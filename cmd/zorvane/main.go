@@ -28,6 +28,7 @@ type commands struct {
 	Patterns    cli.PatternsCommand    `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
 	Alert       cli.AlertCommand       `cmd:"" group:"Events" help:"Create, test, list and silence alerts."`
 	Tables      cli.TablesCommand      `cmd:"" group:"Events" help:"List the tables that the key may use."`
+	Differences cli.DifferencesCommand `cmd:"" group:"Events" help:"List the values that distinguish some events from the others."`
 	Tail        cli.TailCommand        `cmd:"" group:"Events" help:"Print events as they arrive."`
 	Dashboard   cli.DashboardCommand   `cmd:"" group:"Events" help:"List, get, put and delete dashboards, as JSON files."`
 	SavedSearch cli.SavedSearchCommand `cmd:"" group:"Events" help:"List, get, put and delete saved searches, as JSON files."`

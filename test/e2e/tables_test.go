@@ -90,6 +90,7 @@ func listReadRequests(table string) [][2]string {
 		{"POST /v1/fields", "{" + filter + "}"},
 		{"POST /v1/fields/values", `{"field": "message", ` + filter + "}"},
 		{"POST /v1/patterns", "{" + filter + "}"},
+		{"POST /v1/differences", "{" + filter + `, "search": "a"}`},
 		{"POST /v1/export", "{" + filter + "}"},
 		{"POST /v1/tail", "{" + filter + "}"},
 		{"POST /v1/context", `{"event": {"_time": "2027-01-01T00:00:00Z", "event": {"message": "first"}}, ` + filter + "}"},

@@ -34,6 +34,7 @@ func (c *apiChecker) checkOperatorOperations(d *deployment, key string) {
 	event, err := json.Marshal(c.call(200, key, "GET /v1/traces/5b8efff798038103d269b633813fc60c", "")["logs"].([]any)[0])
 	require.NoError(t, err)
 	c.call(200, key, "POST /v1/context", fmt.Sprintf(`{"event": %s}`, event))
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/differences", `{"where": "ok IS NULL", "baseline": {"where": "true"}}`)["differences"])
 	c.call(200, key, "POST /v1/patterns", `{"baseline": {"end": "2020-01-01T00:00:00Z"}}`)
 
 	failure := make(chan error, 1)

@@ -79,6 +79,7 @@ func (q *API) ListRoutes() map[string]auth.Handler {
 		"GET /v1/traces/{id}":    q.handleTrace,
 		"POST /v1/context":       q.handleContext,
 		"POST /v1/patterns":      q.handlePatterns,
+		"POST /v1/differences":   q.handleDifferences,
 		"POST /v1/export":        q.handleExport,
 		"POST /v1/tail":          q.handleTail,
 	}

@@ -232,6 +232,14 @@ export function getContext(request, signal) {
   return readSnapshot('v1/context', request, signal);
 }
 
+/** @typedef {{conditions: {field: string, operator: string, value: Value}[], where: string, count: number, baseline_count: number}} Difference */
+
+/** @param {EventFilter & {baseline: TimeBounds & {search: string}}} request @param {AbortSignal} signal
+ * @returns {Promise<{differences: Difference[], count: number, baseline_count: number, warnings?: string[], stats: Stats}>} */
+export function listDifferences(request, signal) {
+  return readSnapshot('v1/differences', request, signal);
+}
+
 /** @typedef {{pattern: string, count: number, baseline_count: number}} Pattern */
 
 /** @param {EventFilter & {baseline: TimeBounds, field: string, exact: boolean, limit: number}} request @param {AbortSignal} signal

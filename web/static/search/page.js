@@ -18,6 +18,7 @@ import { tables } from '../lib/tables.js';
 import { convertToBounds, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { openContextDialog } from './context.js';
+import { openDifferencesDialog } from './differences.js';
 import { fetchEventTable, openExportDialog, tabulateResult } from './export.js';
 import { createFieldCache } from './field-cache.js';
 import { createFieldSidebar } from './field-sidebar.js';
@@ -86,6 +87,11 @@ export function mountSearch(container, initialRoute, pageSignal) {
   const sidebar = createFieldSidebar(fieldActions);
   const results = createResults(fieldActions, (interval) => zoomTo(interval, submitQuery), pageSignal);
   const followButton = createButton('Follow', toggleFollow, { title: 'Show new events as they arrive (f)' });
+  const differencesButton = createButton(
+    'Differences',
+    () => openDifferencesDialog(search.table, search.text, getShownInterval()),
+    { title: 'List the values that distinguish these events from the others' },
+  );
   const patternsButton = createButton('Patterns', () => openPatternsDialog(search.table, search.text, getShownInterval()), {
     title: 'Group the messages, and compare them with an earlier range',
   });
@@ -152,7 +158,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
     queryBox.setText(text);
     timePicker.setRange(range);
     tableSelect.selectTable(table);
-    tableSelect.element.disabled = followButton.disabled = patternsButton.disabled = isSqlText;
+    tableSelect.element.disabled = followButton.disabled = patternsButton.disabled = differencesButton.disabled = isSqlText;
     followButton.setAttribute('aria-pressed', String(isFollowing));
     results.setLoading(true);
     try {
@@ -203,6 +209,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
       timePicker.element,
       followButton,
       patternsButton,
+      differencesButton,
       createElement(
         'div',
         'button-group',
