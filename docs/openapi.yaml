@@ -7,6 +7,7 @@ servers: [{url: "http://127.0.0.1:8420"}]
 security: [{APIKey: []}, {APIKeyAsPassword: []}]
 tags:
   - {name: health}
+  - {name: sign-in, description: "A session token replaces an API key or the admin token, within its role."}
   - {name: ingest, description: Needs the scope ingest.}
   - {name: query, description: Needs the scope read or query.}
   - {name: dashboards, description: Reading needs the scope read or query. Changes need the scope query.}
@@ -348,6 +349,72 @@ paths:
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TailResponse"}}}}
         "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /auth/options:
+    get:
+      operationId: getSignInOptions
+      summary: Report whether the gateway has an OpenID Connect provider.
+      tags: [sign-in]
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  oidc: {type: boolean}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /auth/start:
+    post:
+      operationId: startSignIn
+      summary: Get the provider's address for a sign-in.
+      tags: [sign-in]
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [redirect_uri], properties: {redirect_uri: {type: string}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  url: {type: string}
+                  state: {type: string, description: The client must compare it with that of the redirect.}
+                  verifier: {type: string}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /auth/finish:
+    post:
+      operationId: finishSignIn
+      summary: Exchange the code of the provider's redirect for session tokens.
+      tags: [sign-in]
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [redirect_uri, code, verifier], properties: {redirect_uri: {type: string}, code: {type: string}, verifier: {type: string}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  user: {type: string}
+                  expires_at: {type: string, format: date-time}
+                  tenants: {type: array, items: {$ref: "#/components/schemas/Session"}}
+                  staff: {$ref: "#/components/schemas/Session"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/identity:
@@ -1544,6 +1611,7 @@ components:
               created: {type: string}
               tenant: {type: string, description: The tenant whose key made the request. Absent for the admin token.}
               key: {type: string, description: The ID of that key.}
+              user: {type: string, description: The signed-in user who made the request.}
     StorageReport:
       type: object
       required: [days]
@@ -1574,6 +1642,13 @@ components:
               size: {type: integer, format: int64}
               rows: {type: integer, format: int64}
               locations: {type: array, items: {type: string}}
+    Session:
+      type: object
+      required: [role, token]
+      properties:
+        tenant: {type: string}
+        role: {type: string, enum: [viewer, editor, admin]}
+        token: {type: string}
     Identity:
       type: object
       required: [id, uid, scopes]
@@ -1582,6 +1657,7 @@ components:
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
         accepted_uid: {type: string, description: 'The UID under the other secret, during a rotation of the cluster secret.'}
         scopes: {type: array, items: {type: string}, description: The scopes of the key.}
+        user: {type: string, description: Absent for an API key.}
     RuleList:
       type: object
       required: [rules]

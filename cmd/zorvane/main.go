@@ -19,6 +19,7 @@ import (
 type commands struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version."`
 
+	Login       cli.LoginCommand       `cmd:"" group:"Events" help:"Sign in through the OpenID Connect provider, and print a token that replaces a key."`
 	Ingest      cli.IngestCommand      `cmd:"" group:"Events" help:"Store the events of files or standard input."`
 	Query       cli.QueryCommand       `cmd:"" group:"Events" help:"Run an SQL query."`
 	Search      cli.SearchCommand      `cmd:"" group:"Events" help:"Print the newest events that match a search."`

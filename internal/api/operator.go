@@ -31,6 +31,8 @@ type AuditEntry struct {
 	// Tenant and Key name the API key that made the change. They are empty for the admin token.
 	Tenant string `json:"tenant,omitempty"`
 	Key    string `json:"key,omitempty"`
+	// User replaces Key for a signed-in user. Tenant is empty for staff.
+	User string `json:"user,omitempty"`
 	// Client is the address of the connection's peer.
 	Client  string `json:"client"`
 	Gateway string `json:"gateway"`

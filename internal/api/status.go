@@ -116,6 +116,8 @@ type Identity struct {
 type KeyIdentity struct {
 	Identity
 	Scopes []tenant.Scope `json:"scopes"`
+	// User is empty for an API key.
+	User string `json:"user,omitempty"`
 }
 
 // Usage is a tenant's traffic, summed over the gateways and writers. Each node's counters start at zero when it starts.

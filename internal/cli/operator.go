@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -67,9 +68,9 @@ func (c *AuditCommand) Run(ctx context.Context, streams Streams) error {
 		}
 		rows := [][]string{{"TIME", "CLIENT", "ACTOR", "REQUEST", "OUTCOME", "ID", "BODY"}}
 		for _, entry := range log.Entries {
-			actor := "admin token"
+			actor := cmp.Or(entry.User, "admin token")
 			if entry.Tenant != "" {
-				actor = entry.Tenant + "/" + entry.Key
+				actor = entry.Tenant + "/" + entry.Key + entry.User
 			}
 			rows = append(rows, formatRow(entry.Time.Format(time.RFC3339), entry.Client, actor, entry.Request, entry.Outcome, entry.ID, entry.Body))
 		}

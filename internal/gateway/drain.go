@@ -48,6 +48,9 @@ func (s *Server) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if s.drain.hasLasted(s.config.DrainDelay) {
 		w.Header().Set("Connection", "close") // On HTTP/2, net/http sends GOAWAY instead.
 	}
+	if s.refuseAdminRequest(w, r) {
+		return
+	}
 	s.mux.ServeHTTP(w, r)
 	httpapi.DiscardBodyAfterReply(w, r)
 }

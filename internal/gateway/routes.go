@@ -18,11 +18,14 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	s.mux.AddRoute("GET /ready", s.serveReadiness) // Loki's clients check this path.
 	s.mux.Handle("POST /grpc.health.v1.Health/Check", s.newGRPCHealthHandler())
 
+	for pattern, serve := range s.users.ListRoutes() {
+		s.mux.AddRoute(pattern, serve)
+	}
 	for pattern, serve := range s.queryAPI.ListRoutes() {
 		s.handleTenant(pattern, tenant.ScopeRead, serve)
 	}
 	for pattern, serve := range admin.ListRoutes() {
-		s.handleAdmin(pattern, serve)
+		s.handleAdmin(pattern, admin, serve)
 	}
 	for pattern, serve := range admin.ListTenantRoutes(s.queryAPI.CountDeletedEvents) {
 		s.handleTenant(pattern, tenant.ScopeAdmin, s.paceControlRequests(serve))
@@ -59,16 +62,17 @@ func (s *Server) registerAlertRoutes(alerts *queryapi.Alerts) {
 	s.handleTenant("DELETE /v1/silences/{id}", tenant.ScopeQuery, s.paceControlRequests(alerts.ServeSilenceDelete))
 }
 
-// handleAdmin adds a route that needs the admin token.
-func (s *Server) handleAdmin(pattern string, serve httpapi.Handler) {
+// handleAdmin adds a route that needs the admin token or a member of staff.
+func (s *Server) handleAdmin(pattern string, admin *adminapi.API, serve httpapi.Handler) {
 	s.mux.AddRoute(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.authenticator.AuthenticateAdmin(r); err != nil {
+		user, err := s.authenticator.AuthenticateAdmin(r)
+		if err != nil {
 			return err
 		}
 		if err := s.Views.GetView().CheckNotHalted(); err != nil {
 			return err
 		}
-		return serve(w, r)
+		return admin.ServeAudited(w, r, user, serve)
 	})
 }
 

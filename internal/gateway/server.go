@@ -28,6 +28,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/gateway/queryapi"
 	"github.com/zorvane/zorvane/internal/gateway/rules"
+	"github.com/zorvane/zorvane/internal/gateway/signin"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -56,9 +57,10 @@ type Config struct {
 	TLSCertFile string `name:"api-tls-cert-file" and:"api-tls" help:"PEM certificate chain. With it, the public API uses TLS."`
 	TLSKeyFile  string `name:"api-tls-key-file" and:"api-tls" help:"PEM private key of the certificate."`
 
-	AllowsPlaintext    bool   `name:"api-allow-plaintext" help:"Allow --api-listen and --postgres-listen beyond loopback without a certificate, where keys cross the network unencrypted."`
+	AllowsPlaintext    bool   `name:"api-allow-plaintext" help:"Allow --api-listen, --admin-listen and --postgres-listen beyond loopback without a certificate, where keys cross the network unencrypted."`
 	AcceptedAdminToken string `name:"accepted-admin-token" help:"Second admin token, which clients may use during a rotation."`
 
+	AdminListen    string `name:"admin-listen" help:"Address that serves /admin instead of --api-listen. It also serves the web UI, and takes no events (default: none)."`
 	PostgresListen string `name:"postgres-listen" help:"Address at which to serve SQL over the PostgreSQL protocol (default: none)."`
 
 	MaxConnections uint `name:"api-max-connections" help:"Client connections beyond which a new one replaces the longest idle one, or is closed (default: 3/4 of the limit on open files, at most 65,536)."`
@@ -70,17 +72,20 @@ type Config struct {
 	Ingest ingestapi.Config `embed:""`
 	Query  queryapi.Config  `embed:""`
 	Alerts alerting.Config  `embed:""`
+	SignIn signin.Config    `embed:""`
 }
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
-	plaintextErr := cmp.Or(api.CheckPlaintextAddress("--api-listen", c.APIListen), api.CheckPlaintextAddress("--postgres-listen", c.PostgresListen))
-	switch tokenErr := api.CheckAdminToken(c.AdminToken, c.APIListen); {
+	adminAddress := cmp.Or(c.AdminListen, c.APIListen)
+	plaintextErr := cmp.Or(api.CheckPlaintextAddress("--api-listen", c.APIListen), api.CheckPlaintextAddress("--admin-listen", c.AdminListen),
+		api.CheckPlaintextAddress("--postgres-listen", c.PostgresListen))
+	switch tokenErr := api.CheckAdminToken(c.AdminToken, adminAddress); {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
 	case tokenErr != nil:
 		return tokenErr
-	case c.AcceptedAdminToken != "" && api.CheckAdminToken(c.AcceptedAdminToken, c.APIListen) != nil:
+	case c.AcceptedAdminToken != "" && api.CheckAdminToken(c.AcceptedAdminToken, adminAddress) != nil:
 		return errors.New("--accepted-admin-token is too short for an API beyond loopback")
 	case plaintextErr != nil && c.TLSCertFile == "" && !c.AllowsPlaintext:
 		return plaintextErr
@@ -89,7 +94,7 @@ func (c *Config) Validate() error {
 	case min(c.DrainDelay, c.DrainTimeout) < 0:
 		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
-	return cmp.Or(c.Ingest.Validate(), c.Query.Validate())
+	return cmp.Or(c.Ingest.Validate(), c.Query.Validate(), c.SignIn.Validate())
 }
 
 // Dependencies are the clients of the other roles.
@@ -122,6 +127,7 @@ type Server struct {
 	config        Config
 	mux           *httpapi.Mux
 	authenticator *auth.Authenticator
+	users         *signin.Service
 	meters        *metering.Table[metering.Meter]
 	ingestAPI     *ingestapi.API
 	queryAPI      *queryapi.API
@@ -150,6 +156,11 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		pauseCount:    promauto.With(n.Metrics).NewCounter(httpapi.DescribeMetric("pauses_total", "Long pauses of the process.")),
 	}
 	s.authenticator.CheckNodeName = s.checkNodeName
+	s.users = signin.NewService(config.SignIn, n.Credentials.DeriveKeys, func(ctx context.Context) *clusterview.View {
+		_ = s.authenticator.RefreshView(ctx) // Without the metastore, users sign in to the tenants that this gateway knows.
+		return s.Views.GetView()
+	})
+	s.authenticator.Users = s.users
 	s.connections = newConnectionTracker(cmp.Or(int(config.MaxConnections), getDefaultConnectionLimit()), s.pauses.isStale, n.Metrics)
 	s.pauses.closeConnections = s.connections.closeConnections
 	s.readiness = auth.SharedCall{Run: s.checkReady, MinInterval: readinessInterval}
@@ -224,6 +235,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stopPostgres()
+	stopAdminListener, err := s.startAdminListener(ctx)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer stopAdminListener()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
 	s.registration.Store(registration)

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/oauth2-proxy/mockoidc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +29,11 @@ var allNodes = slices.Concat(metastoreNodes, objectStoreNodes, clientNodes)
 // TestInterfaces shares one cluster between tests that need little of it. The last one stops its metastore.
 func TestInterfaces(t *testing.T) {
 	t.Parallel()
-	shared := startDeployment(t, nil)
+	provider, err := mockoidc.Run()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = provider.Shutdown() })
+	provider.QueueUser(&mockoidc.MockUser{Subject: "17", Groups: []string{"zorvane:openapi:admin", "zorvane:_staff:admin"}})
+	shared := startDeployment(t, map[string]string{"OIDC_ISSUER": provider.Issuer(), "OIDC_CLIENT_ID": provider.ClientID, "OIDC_CLIENT_SECRET": provider.ClientSecret})
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *deployment)

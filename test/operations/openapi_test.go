@@ -101,6 +101,7 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	key := created["key"].(string)
 	c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["read"], "tables": ["audit"]}`)
 	c.checkDataOperations(key)
+	c.checkSignInOperations()
 	c.checkSettingsOperations(c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["admin", "read"]}`)["key"].(string))
 
 	for _, path := range []string{"/healthz", "/readyz", "/ready", "/admin/v1/tenants", "/admin/v1/status", tenantPath, tenantPath + "/keys", tenantPath + "/usage", tenantPath + "/files?table=spans"} {
@@ -138,11 +139,30 @@ func testOpenAPI(t *testing.T, d *deployment) {
 
 	// The gateway exports one latency series per route that it serves.
 	served := map[string]bool{}
-	routePattern := regexp.MustCompile(`request_duration_seconds_count\{route="([A-Z]+ /(v1|admin|loki|health|ready)[^"]*)"`)
+	routePattern := regexp.MustCompile(`request_duration_seconds_count\{route="([A-Z]+ /(v1|admin|auth|loki|health|ready)[^"]*)"`)
 	for _, match := range routePattern.FindAllStringSubmatch(d.scrapeMetrics("gateway-0"), -1) {
 		served[regexp.MustCompile(`ingest/\w+$`).ReplaceAllString(match[1], "ingest/{table}")] = true
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(served)), documented)
+}
+
+// checkSignInOperations signs in the user that TestInterfaces has queued at the provider.
+func (c *apiChecker) checkSignInOperations() {
+	c.call(200, "", "GET /auth/options", "")
+	start := c.call(200, "", "POST /auth/start", `{"redirect_uri": "http://127.0.0.1:1/"}`)
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, start["url"].(string), nil)
+	require.NoError(c.t, err)
+	response, err := http.DefaultTransport.RoundTrip(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	redirect, err := response.Location()
+	require.NoError(c.t, err)
+	signIn := c.call(200, "", "POST /auth/finish",
+		fmt.Sprintf(`{"redirect_uri": "http://127.0.0.1:1/", "code": %q, "verifier": %q}`, redirect.Query().Get("code"), start["verifier"]))
+	token := signIn["tenants"].([]any)[0].(map[string]any)["token"].(string)
+	c.call(200, token, "GET /v1/identity", "")
+	c.call(201, token, "POST /v1/keys", `{"scopes": ["ingest"]}`)
+	c.call(200, signIn["staff"].(map[string]any)["token"].(string), "GET /admin/v1/audit-log", "")
 }
 
 func (c *apiChecker) checkSettingsOperations(key string) {

@@ -6,6 +6,7 @@ import { mountAlertList } from './alerts/list.js';
 import { mountAlert } from './alerts/page.js';
 import { openHelp } from './components/help.js';
 import { getErrorMessage } from './components/notice.js';
+import { takeRedirect } from './components/provider-sign-in.js';
 import { mountSignIn } from './components/sign-in.js';
 import { mountDashboardList } from './dashboards/list.js';
 import { mountDashboard } from './dashboards/page.js';
@@ -53,6 +54,7 @@ const renewPageSignal = createSignalSource(applicationSignal);
 /** @type {{path: string, page: ReturnType<MountPage>} | undefined} */
 let mounted;
 let shownTenantId = getTenantId();
+let pendingRedirect = takeRedirect();
 
 function isDark() {
   return getSetting('theme') ? getSetting('theme') === 'dark' : matchMedia('(prefers-color-scheme: dark)').matches;
@@ -85,7 +87,8 @@ function renderHeader(activeName) {
   setChildren(header, [
     createElement('a', { class: 'brand', href: '#/search' }, createElement('img', { src: 'ui/icon.svg', alt: '' }), 'Zorvane'),
     createElement('nav', '', ...links),
-    getCredential('key') && createElement('span', { class: 'badge tenant', title: 'Tenant' }, getTenantId()),
+    getCredential('key') &&
+      createElement('span', { class: 'badge tenant', title: getSetting('user') || 'Tenant' }, getTenantId()),
     createButton(isUtc ? 'UTC' : 'Local time', toggleZone, { title: 'Switch between UTC and local time' }),
     createButton(isDark() ? 'Light' : 'Dark', toggleTheme, { title: 'Switch the theme' }),
     createButton('Help', openHelp, { title: 'Syntax and keys (?)' }),
@@ -127,7 +130,10 @@ function renderRoute(signInMessage) {
   document.title = `${page.title} · Zorvane`;
   document.body.replaceChildren(header, container);
   mounted = undefined;
-  if (isNewKey) {
+  if (pendingRedirect) {
+    mountSignIn(container, { kind: pendingRedirect.attempt.kind ?? 'key', redirect: pendingRedirect, onSignIn: remountPage });
+    pendingRedirect = undefined;
+  } else if (isNewKey) {
     mountSignIn(container, { kind: 'key', linkKey, onSignIn: remountPage });
   } else if (!getCredential(page.credentialKind)) {
     mountSignIn(container, { kind: page.credentialKind, message: signInMessage, onSignIn: remountPage });

@@ -67,7 +67,7 @@ func New(n *node.Node, dependencies Dependencies) *API {
 	return a
 }
 
-// ListRoutes returns the handlers that need the admin token, by pattern. Each request other than a GET enters the audit log.
+// ListRoutes returns the handlers that need the admin token, by pattern. Call them through [API.ServeAudited].
 func (a *API) ListRoutes() map[string]httpapi.Handler {
 	routes := map[string]httpapi.Handler{
 		"GET /admin/v1/tenants":                    a.listTenants,
@@ -98,11 +98,8 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 		"POST /admin/v1/tenants/{id}/keys/{key}/discard": a.newWithheldHandler(false),
 	}
 	for pattern, serve := range routes {
-		if !strings.HasPrefix(pattern, http.MethodGet) {
-			if strings.Contains(pattern, "/tenants/") {
-				serve = a.requireFinishedRestore(serve)
-			}
-			routes[pattern] = a.recordChange(serve)
+		if !strings.HasPrefix(pattern, http.MethodGet) && strings.Contains(pattern, "/tenants/") {
+			routes[pattern] = a.requireFinishedRestore(serve)
 		}
 	}
 	return routes

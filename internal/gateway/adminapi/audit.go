@@ -27,14 +27,15 @@ const (
 	keptTenantAuditEntries = 1000
 )
 
-// recordChange returns serve with an entry in the audit log.
-func (a *API) recordChange(serve httpapi.Handler) httpapi.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		body := bufio.NewReaderSize(r.Body, maxAuditedBodyBytes)
-		bodyStart, _ := body.Peek(maxAuditedBodyBytes) // A read error recurs in serve.
-		r.Body = io.NopCloser(body)
-		return a.runAudited(w, r, api.AuditEntry{Body: string(bodyStart)}, func() error { return serve(w, r) })
+// ServeAudited calls serve. A request that can change something enters the audit log. user is empty for the admin token.
+func (a *API) ServeAudited(w http.ResponseWriter, r *http.Request, user string, serve httpapi.Handler) error {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return serve(w, r)
 	}
+	body := bufio.NewReaderSize(r.Body, maxAuditedBodyBytes)
+	bodyStart, _ := body.Peek(maxAuditedBodyBytes) // A read error recurs in serve.
+	r.Body = io.NopCloser(body)
+	return a.runAudited(w, r, api.AuditEntry{User: user, Body: string(bodyStart)}, func() error { return serve(w, r) })
 }
 
 // RecordTenantChange returns serve with an entry in the audit log. The entry omits the body, which can hold personal data.
@@ -50,7 +51,7 @@ func (a *API) runTenantChange(w http.ResponseWriter, r *http.Request, caller aut
 	if err := a.Meters.GetOrCreate(caller.Tenant).AdmitChange(); err != nil {
 		return err
 	}
-	entry := api.AuditEntry{Tenant: caller.ID, Key: caller.Credential.KeyHash.FormatID(), Body: summary}
+	entry := api.AuditEntry{Tenant: caller.ID, Key: caller.GetKeyID(), User: caller.User, Body: summary}
 	return a.requireFinishedRestore(func(http.ResponseWriter, *http.Request) error { return a.runAudited(w, r, entry, change) })(w, r)
 }
 

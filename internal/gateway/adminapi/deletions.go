@@ -52,7 +52,7 @@ func (a *API) createDeletion(w http.ResponseWriter, r *http.Request, caller auth
 		return err
 	}
 	d := &deletionCall{API: a, count: count, caller: caller, filter: request.EventFilter, reply: api.Deletion{
-		State: api.DeletionDryRun, Table: table, Reference: request.Reference, Key: caller.Credential.KeyHash.FormatID(),
+		State: api.DeletionDryRun, Table: table, Reference: request.Reference, Key: caller.GetActor(),
 	}}
 	if request.DryRun {
 		_, err = d.countEvents(r.Context())

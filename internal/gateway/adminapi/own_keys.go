@@ -28,10 +28,7 @@ func (a *API) createOwnKey(w http.ResponseWriter, r *http.Request, caller auth.C
 		if err != nil {
 			return err
 		}
-		creatorIndex := slices.IndexFunc(keys, func(key tenant.Key) bool { return key.Hash == caller.Credential.KeyHash })
-		if creatorIndex < 0 {
-			return queryclient.ErrInvalidKey // It was revoked after the authentication.
-		} else if err := checkDelegation(caller, keys[creatorIndex], request); err != nil {
+		if err := checkDelegation(caller, keys, request); err != nil {
 			return err
 		}
 		switch index := slices.IndexFunc(keys, func(key tenant.Key) bool { return key.ID == request.Hash.FormatID() }); {
@@ -44,11 +41,19 @@ func (a *API) createOwnKey(w http.ResponseWriter, r *http.Request, caller auth.C
 	})
 }
 
-// checkDelegation returns an error if the key of request could do something that creator, the caller's key, cannot.
-func checkDelegation(caller auth.Caller, creator tenant.Key, request api.CreateKeyRequest) error {
+// checkDelegation returns an error if the key of request could do something that the caller's key, one of keys, cannot. A user may
+// create any key: an admin needs keys for agents, which outlive every session.
+func checkDelegation(caller auth.Caller, keys []tenant.Key, request api.CreateKeyRequest) error {
 	if err := tenant.ValidateScopes(request.Scopes); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_scopes", "%v", err)
+	} else if caller.User != "" {
+		return nil
 	}
+	creatorIndex := slices.IndexFunc(keys, func(key tenant.Key) bool { return key.Hash == caller.Credential.KeyHash })
+	if creatorIndex < 0 {
+		return queryclient.ErrInvalidKey // It was revoked after the authentication.
+	}
+	creator := keys[creatorIndex]
 	for _, scope := range request.Scopes {
 		if !creator.HasScope(scope) {
 			return apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q, so it cannot create a key with it", creator.ID, scope)
@@ -65,7 +70,7 @@ func checkDelegation(caller auth.Caller, creator tenant.Key, request api.CreateK
 func checkTables(caller auth.Caller, tables tenant.TableSet) error {
 	if !caller.AllowedTables.Covers(tables) {
 		return apierror.New(apierror.Forbidden, queryclient.CodeTableForbidden,
-			"API key %s may use only the tables %s, and so manage only the keys and deletions that are limited to those", caller.Credential.KeyHash.FormatID(), caller.AllowedTables)
+			"API key %s may use only the tables %s, and so manage only the keys and deletions that are limited to those", caller.GetKeyID(), caller.AllowedTables)
 	}
 	return nil
 }

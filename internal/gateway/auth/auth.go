@@ -44,18 +44,23 @@ type Caller struct {
 	*tenant.Tenant
 	// AllowedTables is empty unless the key may use only these tables.
 	AllowedTables tenant.TableSet
-	// Credential accompanies queries, so that a coordinator with a newer view can reject a revoked key.
+	// Credential accompanies queries, so that a coordinator with a newer view can reject a revoked key. It is nil for a user.
 	Credential *queryclient.Credential
+	// User is empty for an API key.
+	User   string
+	Scopes []tenant.Scope
 }
 
 // Handler is an [httpapi.Handler] for the request of an authenticated tenant.
 type Handler func(w http.ResponseWriter, r *http.Request, caller Caller) error
 
-// Authenticator checks the admin token and API keys. It waits for the metastore only for a key that its view lacks.
+// Authenticator checks the admin token, API keys and users' tokens. It waits for the metastore only for a key that its view lacks.
 type Authenticator struct {
 	// CheckNodeName fails while another process holds the gateway's name. No API key is accepted then, because quotas and the
 	// confirmations of revocations go by that name. It may be replaced before the first request.
 	CheckNodeName func() error
+	// Users may be set before the first request.
+	Users Users
 
 	views            *metastore.Watcher
 	adminTokenHashes [][sha256.Size]byte
@@ -95,22 +100,25 @@ func parseAPIKeyCredential(credential string) string {
 	return credential[strings.IndexByte(credential, ':')+1:]
 }
 
-// AuthenticateAdmin returns nil if r has the admin token.
-func (a *Authenticator) AuthenticateAdmin(r *http.Request) error {
+// AuthenticateAdmin accepts the admin token, for which user is empty, and the token of a member of staff.
+func (a *Authenticator) AuthenticateAdmin(r *http.Request) (user string, _ error) {
 	token := GetToken(r)
 	if token == "" {
-		return errMissingCredential
+		return "", errMissingCredential
 	}
 	hash := sha256.Sum256([]byte(token))
 	for _, expected := range a.adminTokenHashes {
 		if subtle.ConstantTimeCompare(hash[:], expected[:]) == 1 {
-			return nil
+			return "", nil
 		}
 	}
-	if _, _, _, err := a.findKey(r.Context(), a.views.GetView(), token); err == nil {
-		return errNotAdmin
+	if a.isUserToken(token) {
+		return a.authenticateStaff(r, token)
 	}
-	return errInvalidAdminToken
+	if _, _, _, err := a.findKey(r.Context(), a.views.GetView(), token); err == nil {
+		return "", errNotAdmin
+	}
+	return "", errInvalidAdminToken
 }
 
 // findKey returns the key with secret, its tenant, and the view that has them, which is view or a newer one.
@@ -124,7 +132,9 @@ func (a *Authenticator) findKey(ctx context.Context, view *clusterview.View, sec
 			return nil, nil, nil, a.explainUnknownKey(view, err)
 		}
 	}
-	if !isFound {
+	if !isFound && a.isUserToken(secret) {
+		return nil, nil, nil, errUserCannotIngest
+	} else if !isFound {
 		return nil, nil, nil, errInvalidKey
 	}
 	return key, owner, view, nil
@@ -146,13 +156,16 @@ func (a *Authenticator) explainUnknownKey(view *clusterview.View, refreshErr err
 	}
 }
 
-// AuthenticateCaller is AuthenticateKey for a request that may run queries.
+// AuthenticateCaller is AuthenticateKey for a request that may run queries. It also accepts a user's token.
 func (a *Authenticator) AuthenticateCaller(ctx context.Context, secret string, scope tenant.Scope) (Caller, error) {
+	if a.isUserToken(secret) {
+		return a.authenticateTenantUser(ctx, secret, scope)
+	}
 	key, owner, view, err := a.AuthenticateKey(ctx, secret, scope)
 	if err != nil {
 		return Caller{}, err
 	}
-	return Caller{Tenant: owner, AllowedTables: key.Tables, Credential: &queryclient.Credential{KeyHash: key.Hash, ViewRevision: view.Revision}}, nil
+	return Caller{Tenant: owner, AllowedTables: key.Tables, Scopes: key.Scopes, Credential: &queryclient.Credential{KeyHash: key.Hash, ViewRevision: view.Revision}}, nil
 }
 
 // AuthenticateKey returns the key with secret, its tenant, and the view in which it found them.
@@ -160,14 +173,8 @@ func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scop
 	if secret == "" {
 		return nil, nil, nil, errMissingCredential
 	}
-	if err := a.CheckNodeName(); err != nil {
-		return nil, nil, nil, apierror.New(apierror.Unavailable, "not_ready", "%v", err)
-	}
-	if err := a.views.CheckCaughtUp(); err != nil {
-		return nil, nil, nil, err
-	}
-	view := a.views.GetView()
-	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
+	view, err := a.getServingView()
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	key, owner, view, err := a.findKey(ctx, view, secret)
@@ -180,14 +187,32 @@ func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scop
 	if scope != AnyScope && !key.HasScope(scope) {
 		return nil, nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
 	}
-	if owner.IsSuspended && scope != AnyScope && scope != tenant.ScopeAdmin {
-		return nil, nil, nil, newSuspensionError(owner, scope)
+	if err := checkNotSuspended(owner, scope); err != nil {
+		return nil, nil, nil, err
 	}
 	return key, owner, view, nil
 }
 
-// newSuspensionError refuses ingest as a throttle, because agents keep their events after a 429, and drop them after a 403.
-func newSuspensionError(owner *tenant.Tenant, scope tenant.Scope) error {
+// getServingView returns the view, if this gateway may authenticate tenants with it.
+func (a *Authenticator) getServingView() (*clusterview.View, error) {
+	if err := a.CheckNodeName(); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "not_ready", "%v", err)
+	}
+	if err := a.views.CheckCaughtUp(); err != nil {
+		return nil, err
+	}
+	view := a.views.GetView()
+	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
+		return nil, err
+	}
+	return view, nil
+}
+
+// checkNotSuspended refuses ingest as a throttle, because agents keep their events after a 429, and drop them after a 403.
+func checkNotSuspended(owner *tenant.Tenant, scope tenant.Scope) error {
+	if !owner.IsSuspended || scope == AnyScope || scope == tenant.ScopeAdmin {
+		return nil
+	}
 	if scope != tenant.ScopeIngest {
 		return apierror.New(apierror.Forbidden, "tenant_suspended", "tenant %q is suspended", owner.ID)
 	}

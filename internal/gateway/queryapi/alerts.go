@@ -28,12 +28,11 @@ const codeInvalidAlert = "invalid_alert"
 type Alerts struct {
 	documents
 	evaluator *alerting.Evaluator
-	views     *metastore.Watcher
 }
 
 // NewAlerts returns endpoints whose replies share the memory budget of queries.
 func (q *API) NewAlerts(evaluator *alerting.Evaluator) *Alerts {
-	return &Alerts{documents: q.newDocuments(evaluator.Store), evaluator: evaluator, views: evaluator.Views}
+	return &Alerts{documents: q.newDocuments(evaluator.Store), evaluator: evaluator}
 }
 
 // OpenReplyMemory implements alerting.Dependencies.OpenReplyMemory.
@@ -61,8 +60,7 @@ func decodeAccessibleRule(caller auth.Caller, definition json.RawMessage) (*aler
 // describeRules adds the statuses. A key that may not change the rules gets only the hosts of their URLs, since the rest can be a secret.
 func (a *Alerts) describeRules(ctx context.Context, caller auth.Caller, rules []alerting.Rule, isStale bool) []api.Alert {
 	alerts := a.evaluator.DescribeRules(ctx, caller.Ref(), rules)
-	key, _, exists := a.views.GetView().GetKey(caller.Credential.KeyHash)
-	hidesURLs := !exists || !key.HasScope(tenant.ScopeQuery)
+	hidesURLs := !caller.HasScope(tenant.ScopeQuery)
 	for index := range alerts {
 		alert := &alerts[index]
 		if isStale {
@@ -193,7 +191,7 @@ func (a *Alerts) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err != nil {
 		return err
 	}
-	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = clock.Now().UTC(), caller.Credential.KeyHash.FormatID(), getExternalURL(r)
+	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = clock.Now().UTC(), caller.GetActor(), getExternalURL(r)
 	var saved *alerting.Rule
 	var definition json.RawMessage
 	err = a.store.UpdateDocument(r.Context(), metastore.AlertKind, caller.Ref(), id, func(stored json.RawMessage) (_ json.RawMessage, err error) {

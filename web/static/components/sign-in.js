@@ -1,18 +1,25 @@
 /** @import { CredentialKind } from '../lib/session.js' */
+/** @import { Redirect } from './provider-sign-in.js' */
 import { requestJson } from '../lib/api.js';
 import { createElement, createForm, createLabel, setChildren } from '../lib/dom.js';
 import { getCredential, getTenantId, setCredential } from '../lib/session.js';
 import { createErrorNotice } from './notice.js';
+import { createProviderSignIn } from './provider-sign-in.js';
 
 /** Shows the sign-in form. linkKey is submitted at once, unless it would replace the key of a signed-in user.
  * @param {HTMLElement} container
- * @param {{kind: CredentialKind, linkKey?: string, message?: string, onSignIn: () => void}} options */
-export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
+ * @param {{kind: CredentialKind, linkKey?: string, message?: string, redirect?: Redirect, onSignIn: () => void}} options */
+export function mountSignIn(container, { kind, linkKey, message, redirect, onSignIn }) {
   const isAdmin = kind === 'admin';
   const isReplacement = Boolean(linkKey && getCredential('key'));
   const input = createElement('input', { type: 'password', required: true, autocomplete: 'off' });
   const notice = createElement('div', '', message && createErrorNotice(new Error(message)));
   input.value = linkKey ?? '';
+
+  /** @param {unknown} error */
+  function showError(error) {
+    setChildren(notice, [createErrorNotice(error)]);
+  }
 
   async function signIn() {
     const secret = input.value.trim();
@@ -25,7 +32,7 @@ export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
       setCredential(kind, secret, reply.id, !scopes.includes('query'));
       onSignIn();
     } catch (error) {
-      setChildren(notice, [createErrorNotice(error)]);
+      showError(error);
     }
   }
 
@@ -38,6 +45,7 @@ export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
       'sign-in card',
       signIn,
       createElement('h1', '', isAdmin ? 'Operator sign-in' : 'Sign in'),
+      createProviderSignIn({ kind, redirect, onSignIn, onError: showError }),
       createElement('p', 'muted', explanation),
       createLabel(isAdmin ? 'Admin token' : 'API key', input),
       notice,

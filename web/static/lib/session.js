@@ -22,6 +22,7 @@ export function setCredential(kind, secret, tenantId = getTenantId(), isReadOnly
   }
   setSetting('dashboards', '');
   setSetting('tenant', tenantId);
+  setSetting('user', '');
   setSetting('read-only', isReadOnly ? '1' : '');
   localStorage.setItem('zorvane.key', secret);
 }
