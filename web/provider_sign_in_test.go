@@ -2,15 +2,18 @@ package web_test
 
 import (
 	"bufio"
+	"net"
 	"net/http"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/oauth2-proxy/mockoidc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
@@ -20,7 +23,11 @@ func TestProviderSignIn(t *testing.T) {
 	provider, err := mockoidc.Run()
 	require.NoError(t, err)
 	defer func() { _ = provider.Shutdown() }()
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--object-faults", "none"}, Environment: []string{
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.43:0") // No other test binds this address.
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	postgresAddress := listener.Addr().String()
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--object-faults", "none", "--postgres-listen", postgresAddress}, Environment: []string{
 		"ZORVANE_OIDC_ISSUER=" + provider.Issuer(), "ZORVANE_OIDC_CLIENT_ID=" + provider.ClientID, "ZORVANE_OIDC_CLIENT_SECRET=" + provider.ClientSecret,
 	}})
 	cluster.CreateTenant("acme", nil)
@@ -43,6 +50,15 @@ func TestProviderSignIn(t *testing.T) {
 	p.waitForText(".top-bar .tenant[title*='ada@example.com']", "globex")
 	require.Equal(t, "kept", p.getQuery())
 	require.Empty(t, evaluateJS[string](p, "location.search"))
+
+	// What the user changes has the user's name.
+	user := cluster.Admin.WithToken(evaluateJS[string](p, "localStorage['zorvane.key']"))
+	var deletion api.Deletion
+	require.NoError(t, user.CallJSON(t.Context(), http.MethodPost, "/v1/deletions", map[string]string{"table": "logs", "search": "absent"}, &deletion))
+	require.Equal(t, "ada@example.com (17)", deletion.Key)
+	var alert map[string]any
+	require.NoError(t, user.CallJSON(t.Context(), http.MethodPut, "/v1/alerts/errors", map[string]string{"title": "Errors", "sql": "SELECT count(*) FROM logs HAVING count(*) > 0"}, &alert))
+	require.Equal(t, "ada@example.com (17)", alert["updated_by"])
 
 	p.loadRoute("cluster")
 	queueUser("zorvane:_staff:viewer")
@@ -73,4 +89,11 @@ func TestProviderSignIn(t *testing.T) {
 		"--url", cluster.GetGatewayURLs()[1], "--key", strings.TrimSpace(token.String())).CombinedOutput()
 	require.NoError(t, err, string(output))
 	require.Contains(t, string(output), "row_count")
+
+	connection, err := pgx.Connect(t.Context(), "postgres://acme:"+strings.TrimSpace(token.String())+"@"+postgresAddress+"/acme?sslmode=disable")
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	rowCount := int64(-1)
+	require.NoError(t, connection.QueryRow(t.Context(), "SELECT count(*) FROM logs").Scan(&rowCount))
+	require.Zero(t, rowCount)
 }

@@ -147,6 +147,8 @@ func TestSignInGivesOneSessionPerTenant(t *testing.T) {
 	acme, globex := strings.Split(result.Tenants[0].Token, "."), strings.Split(result.Tenants[1].Token, ".")
 	c.call(strings.Join([]string{acme[0], acme[1], globex[2]}, "."), "GET /v1/identity", "").requireError(t, 401, "invalid_token")
 
+	require.Equal(t, 200, c.call(testAdminToken, "PUT /admin/v1/tenants/globex/suspension", "").status)
+	c.call(result.Tenants[1].Token, "GET /v1/dashboards", "").requireError(t, 403, "tenant_suspended")
 	require.Equal(t, 200, c.call(testAdminToken, "DELETE /admin/v1/tenants/globex", "").status)
 	c.createTenant("globex", nil)
 	c.call(result.Tenants[1].Token, "GET /v1/identity", "").requireError(t, 401, "invalid_token")
