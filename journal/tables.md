@@ -37,3 +37,16 @@ An ingest request for an unknown table refreshes the gateway's view before its 4
 The main catalogs are items of `WITH` over a JSON literal, so the engine runs a client's own filters, joins and order. Of the 14 catalog calls that were tried with JDBC 42.5,
 12 sent statements, and those use `regclass`, array subscripts of functions or catalogs of indexes. They are recognized by their text and replaced, keeping their
 filters. An embedded SQL engine would not have helped with those, and emulating all of `pg_catalog` was out of proportion. Only the versions in Debian 12 were available to test.
+
+## Cost
+
+`zorvane bench --rate 80000 --tenants 1000 --duration 15s`, with the cluster and the driver on three cores of a shared machine, alternately. The two builds differed only in
+the new type and in named tables. The ranges overlap, so these runs show no cost, and would miss one below about 10%.
+
+| build | CPU s per million events | stored bytes per event |
+|---|---|---|
+| Three numbered tables | 11.21, 10.49, 10.22 | 36.0, 36.1, 36.8 |
+| Named tables | 10.17, 9.78, 10.89 | 35.9, 35.9, 36.1 |
+
+On the same cores, with a million events of 175 bytes in each table, `zorvane export` took 1.9-2.4 s from `logs` and 2.0-2.5 s from a named table, and `zorvane search` 0.05-0.10 s.
+`information_schema.columns` took 0.06 s for those tables, and 0.18 s for 35 empty ones.
