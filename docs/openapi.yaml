@@ -340,6 +340,18 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/service-map:
+    post:
+      operationId: getServiceMap
+      summary: List the services of the spans, and the calls between them.
+      description: The table defaults to spans, and the time range to the last hour.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FieldsRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/ServiceMap"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tail:
     post:
       operationId: tailEvents
@@ -1319,6 +1331,40 @@ components:
         spans: {type: array, items: {$ref: "#/components/schemas/Event"}}
         logs: {type: array, items: {$ref: "#/components/schemas/Event"}}
         warnings: {type: array, items: {type: string}, description: Names each list that is truncated.}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    ServiceMap:
+      type: object
+      required: [services, calls, stats]
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        services:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              requests: {type: integer, format: int64}
+              errors: {type: integer, format: int64}
+              rate: {type: number, description: Requests per second.}
+              p50_ms: {type: number}
+              p99_ms: {type: number}
+        calls:
+          type: array
+          items:
+            type: object
+            properties:
+              caller: {type: string}
+              callee: {type: string}
+              estimated: {type: boolean, description: A part of the numbers is from a sample.}
+              slow_trace_id: {type: string}
+              failed_trace_id: {type: string}
+              requests: {type: integer, format: int64}
+              errors: {type: integer, format: int64}
+              rate: {type: number, description: Requests per second.}
+              p50_ms: {type: number}
+              p99_ms: {type: number}
+        warnings: {type: array, items: {type: string}}
         stats: {$ref: "#/components/schemas/QueryStats"}
     ExportRequest:
       type: object

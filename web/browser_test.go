@@ -27,7 +27,7 @@ func TestBrowser(t *testing.T) {
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
 			"variables and comparison": testVariablesAndComparison, "tables and saved searches": testTablesAndSavedSearches,
 			"rules": testRules, "usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
-			"keys and deletions": testKeysAndDeletions,
+			"keys and deletions": testKeysAndDeletions, "service map": testServiceMap,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -27,6 +27,7 @@ type commands struct {
 	Export      cli.ExportCommand      `cmd:"" group:"Events" help:"Write all matching events as NDJSON."`
 	Context     cli.ContextCommand     `cmd:"" group:"Events" help:"Print the lines of one source around an event."`
 	Patterns    cli.PatternsCommand    `cmd:"" group:"Events" help:"Group messages into patterns, or compare them with an earlier range."`
+	Services    cli.ServicesCommand    `cmd:"" group:"Events" help:"Print the services of the spans and their callers, with rates, errors and latency."`
 	Alert       cli.AlertCommand       `cmd:"" group:"Events" help:"Create, test, list and silence alerts."`
 	Tables      cli.TablesCommand      `cmd:"" group:"Events" help:"List the tables that the key may use."`
 	Differences cli.DifferencesCommand `cmd:"" group:"Events" help:"List the values that distinguish some events from the others."`

@@ -58,6 +58,11 @@ func (c *Client) GetContext(ctx context.Context, request api.ContextRequest) (ap
 	return callForResponse[api.ContextResponse](ctx, c, http.MethodPost, "/v1/context", request)
 }
 
+// GetServiceMap returns the services of a table of spans, and the calls between them.
+func (c *Client) GetServiceMap(ctx context.Context, request api.ServiceMapRequest) (api.ServiceMap, error) {
+	return callForResponse[api.ServiceMap](ctx, c, http.MethodPost, "/v1/service-map", request)
+}
+
 // ListPatterns groups messages into patterns, and can compare them with those of another range.
 func (c *Client) ListPatterns(ctx context.Context, request api.PatternsRequest) (api.PatternsResponse, error) {
 	return callForResponse[api.PatternsResponse](ctx, c, http.MethodPost, "/v1/patterns", request)

@@ -203,6 +203,8 @@ func (c *apiChecker) checkDataOperations(key string) {
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/fields/values", `{"field": "message", "limit": 5, "where": "true"}`)["values"])
 	require.NotEmpty(c.t, c.call(200, key, "GET /v1/traces/"+traceID+"?allow_stale=true", "")["spans"])
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/tail", `{"cursor": "`+position["cursor"].(string)+`"}`)["events"])
+	c.call(200, key, "POST /v1/ingest/spans", `[{"trace_id": "a", "span_id": "1", "service": "web", "duration_ms": 2}, {"trace_id": "a", "parent_span_id": "1", "status": "error"}]`)
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/service-map", `{"wait_for_ingest": true}`)["calls"])
 	c.call(200, key, "POST /v1/export", `{"search": "a", "newest_first": true, "limit": 2}`)
 	c.call(200, key, "GET /v1/usage", "")
 	c.call(200, key, "GET /v1/usage/history?start=2027-01&format=csv", "")

@@ -26,6 +26,7 @@ import {
 import { setUtc } from './lib/time.js';
 import { clearForeignHistoryEntry, clearViews, formatLastView, markHistoryEntry, recordView } from './lib/views.js';
 import { mountSearch } from './search/page.js';
+import { mountServices } from './services/page.js';
 import { mountDeletions } from './settings/deletions.js';
 import { mountKeys } from './settings/keys.js';
 import { mountRules } from './settings/rules.js';
@@ -46,6 +47,7 @@ const pages = [
   { name: 'keys', title: 'Keys', credentialKind: 'key', mount: mountKeys },
   { name: 'deletions', title: 'Deletions', credentialKind: 'key', mount: mountDeletions },
   { name: 'rules', title: 'Rules', credentialKind: 'key', mount: mountRules },
+  { name: 'services', title: 'Services', credentialKind: 'key', mount: mountServices },
 ];
 
 const header = createElement('header', 'top-bar');
@@ -68,7 +70,7 @@ function renderHeader(activeName) {
   const links = pages.map(({ name, title }, index) =>
     createElement(
       'a',
-      { href: formatLastView(name), title: `${title} (${index + 1})`, 'aria-current': name === activeName && 'page' },
+      { href: formatLastView(name), title: `${title} (${(index + 1) % 10})`, 'aria-current': name === activeName && 'page' },
       title,
     ),
   );
@@ -157,7 +159,10 @@ addEventListener('error', ({ error }) => error && showToast(getErrorMessage(erro
 watchCredentials(() => remountPage());
 addEventListener('popstate', () => renderRoute());
 bindShortcuts(
-  { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatLastView(name))])) },
+  {
+    '?': openHelp,
+    ...Object.fromEntries(pages.map(({ name }, index) => [(index + 1) % 10, () => navigateTo(formatLastView(name))])),
+  },
   applicationSignal,
 );
 renderRoute();

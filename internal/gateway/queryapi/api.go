@@ -78,6 +78,7 @@ func (q *API) ListRoutes() map[string]auth.Handler {
 		"POST /v1/fields/values": q.handleFieldValues,
 		"GET /v1/traces/{id}":    q.handleTrace,
 		"POST /v1/context":       q.handleContext,
+		"POST /v1/service-map":   q.handleServiceMap,
 		"POST /v1/patterns":      q.handlePatterns,
 		"POST /v1/differences":   q.handleDifferences,
 		"POST /v1/export":        q.handleExport,

@@ -24,7 +24,7 @@ const sections = {
     ['r f', 'Refresh, follow'],
     ['s e', 'Copy a link, export'],
     ['1 2 3 4 5 6', 'Search, traces, dashboards, usage, cluster, alerts'],
-    ['7 8 9', 'Keys, deletions, rules'],
+    ['7 8 9 0', 'Keys, deletions, rules, services'],
   ],
 };
 

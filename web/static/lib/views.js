@@ -1,4 +1,4 @@
-// What the search page and the trace list keep while another page is open. It belongs to one tenant, as does each history entry.
+// What the search page, the trace list and the service map keep while another page is open. It belongs to one tenant, as does each history entry.
 
 /** @import { Route } from './route.js' */
 import { formatRoute, getRoute } from './route.js';
@@ -7,8 +7,9 @@ import { formatRoute, getRoute } from './route.js';
 const lastParameters = new Map([
   ['search', {}],
   ['traces', {}],
+  ['services', {}],
 ]);
-/** Both pages share the time range. @type {Route['parameters']} */
+/** These pages share the time range. @type {Route['parameters']} */
 let lastRange = {};
 /** The text that was in a page's query box, and the query whose result was shown.
  * @type {Map<string, {text: string, query: string}>} */

@@ -108,7 +108,7 @@ function createDeletionForm(tableNames, signal) {
   }
 
   const form = createForm(
-    'stack',
+    'stack deletion-form',
     countEvents,
     createElement('div', 'row', createLabel('Table', table), createLabel('SQL condition', where), createLabel('Search', search)),
     createElement(
