@@ -130,13 +130,13 @@ func (s *shop) simulateRequest(start time.Time) {
 		"region":   []string{"eu-west-1", "eu-west-1", faultyRegion}[s.random.IntN(3)],
 		"user.id":  1000 + s.random.IntN(4000),
 	}
-	if end, isFailed := s.simulateSpan(route, request, "", start); route == &orderRoute && !isFailed {
+	if end, isFailed := s.simulateSpan(route, request, "", "", start); route == &orderRoute && !isFailed {
 		s.addEvent(tenant.Events, end, request, fields{"name": "order_placed", "amount": float64(500+s.random.IntN(15000)) / 100})
 	}
 }
 
-// simulateSpan adds the spans and logs of op and its children. parentID is empty for the root.
-func (s *shop) simulateSpan(op *operation, request fields, parentID string, start time.Time) (end time.Time, isFailed bool) {
+// simulateSpan adds the spans and logs of op and its children. parentID and parentService are empty for the root.
+func (s *shop) simulateSpan(op *operation, request fields, parentID, parentService string, start time.Time) (end time.Time, isFailed bool) {
 	spanID := fmt.Sprintf("%016x", s.random.Uint64())
 	common := fields{"span_id": spanID, "service": op.service, "host": fmt.Sprintf("%s-%d", op.service, s.random.IntN(3))}
 	maps.Copy(common, request)
@@ -153,7 +153,7 @@ func (s *shop) simulateSpan(op *operation, request fields, parentID string, star
 	end = start.Add(ownTime / 2)
 	failure := ""
 	for index := 0; index < len(op.children) && !isFailed; index++ {
-		if end, isFailed = s.simulateSpan(&op.children[index], request, spanID, end); isFailed {
+		if end, isFailed = s.simulateSpan(&op.children[index], request, spanID, op.service, end); isFailed {
 			failure = fmt.Sprintf("%s failed: call to %s returned an error", op.name, op.children[index].name)
 		}
 	}
@@ -164,6 +164,9 @@ func (s *shop) simulateSpan(op *operation, request fields, parentID string, star
 
 	durationMS := float64(end.Sub(start).Microseconds()) / 1000
 	span, log := fields{"name": op.name, "duration_ms": durationMS, "status.code": "ok"}, fields{"level": cmp.Or(op.level, "info")}
+	if span["kind"] = "server"; op.service == parentService {
+		span["kind"] = "internal"
+	}
 	status := http.StatusOK
 	if op.message != "" {
 		log["message"] = fmt.Sprintf(op.message, 1+s.random.IntN(999))
