@@ -47,6 +47,7 @@ against guard pages. Other processors use the Go loops, which the same tests cov
 | attempt | expected | measured |
 |---|---|---|
 | One vector comparison with the text that last followed a key, which covers several members at once ([experiments/repeated-members](experiments/repeated-members)) | -17% of parsing, from a count of instructions | Reference 0%, Kubernetes -17%, journald +12%, shuffled keys +22% |
+| The whole loop over transitions and strings in assembly, with a cache of each key's earlier strings in place of interning ([experiments/known-strings.patch](experiments/known-strings.patch)) | -25% of parsing, from a count of instructions | Reference -2 to +4%, Kubernetes -13 to +4%, journald -16 to -19%, shuffled keys +7 to +10%, in two runs. The kernel took as long as the code that it replaced, a third of it waiting for the cache's entry and the earlier text |
 | A sort by counting ranks, without branches, for up to 24 dictionary entries | -1.5% of a merge | 0% |
 | Profile-guided optimization, a third time | | Parsing -2 to -5%, merging 0 to +1%. That is under 0.5% of the cluster, for slower builds |
 | `GOAMD64=v3` | -3% | Parsing 0 to +2%, merging -1% |

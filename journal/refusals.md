@@ -1,6 +1,6 @@
 # Bounding the work of refusing
 
-This continues [overload.md](overload.md). **The gates at four times the capacity, and those over TLS and HTTP/2, are still missed.**
+This continues [overload.md](overload.md). **The gate at four times the capacity is still missed, and those at twice the capacity over TLS and HTTP/2 in some runs.** [A second pass](#a-second-pass) has the current design.
 
 ## Problem
 
@@ -77,3 +77,40 @@ The costs are constants, and the real ones varied threefold with the machine's l
 
 Small OTLP requests could flatten to 0.6 GB whatever `--request-memory-mib` was. Charging the budget of the bodies would let waiting bodies keep a large one from ever being decoded, and half of the minimum cannot hold one typical body of 32 MiB.
 So large decodes wait for a second pool of the same size, which also bounds one batch. With 256 MiB, four such requests raise the peak RSS by 362-374 MiB.
+
+## A second pass
+
+One gateway on one vCPU, with the other roles and the driver on three, a tmpfs, no compaction, 1,000 tenants, and one pair of blocks of 8-12 s. [docs/isolation.md](../docs/isolation.md#ingest) has the result.
+**The same gateway's capacity was 430,000 to 840,000 events/s, depending on the host.** Goodput is relative to a capacity from half a minute earlier, so it moves by as much. Each figure is one run, and cells are goodput and the quiet p99.
+About 55 runs passed the check of stored events, so the four lost violations did not recur and remain untraced.
+
+| change | measured on | without | with |
+|---|---|---|---|
+| HTTP/2 from a frame loop of our own, on x/net's framer and HPACK | 2x, 16 connections, another VM | 86%, 492 ms, of a capacity of 302,000 | 100%, 318 ms, of 552,000 |
+| | A flood on 1,000 TLS connections with HTTP/2, that VM | 12,164 ms | 91 ms |
+| The [coalescing poller](coalescing.md) | 4x | 55%, 1,405 ms | 59%, 93 ms |
+| | 4x; 2x over TLS; 2x over HTTP/2; the flood, on the other VM | 67%, 83 ms; 93%, 909 ms; 100%, 318 ms; 91 ms | 48%, 1,967 ms; 63%, 1,223 ms; 79%, 1,782 ms; 1,108 ms |
+| Refusals for a quota are paced from 4%, and a refusal is charged 40 µs, not 18 | A flood on 4,000 TLS connections: refusals/s; p99 | 8,900; 11,692 ms | 2,400; 9,038 ms |
+| After that, handshakes wait in the fair queue as one tenant | The same flood, with a weight of 1: p99 | 9,038 ms | 68 ms |
+| | 2x over TLS | 85%, 3,164 ms; 33%, 437 ms | Weight 1: 62%, 5,191 ms. **Weight 4:** 115%, 68 ms |
+
+The poller's two rows disagree. On the other VM, equal HTTP/1.1 code gave 28% and 67% in consecutive runs, so neither row is established. The first row's capacities differ by the host's speed too.
+
+The old cost of a refusal was half of the real one, so a TLS flood saturated the gateway without ever being paced. Handshakes need both outcomes: a flood's must yield to requests, but an overload's
+must not, since clients without a connection queue their requests in order of arrival. As a tenant they get a large share while few tenants wait, and a small one once the fair queue is full.
+
+### Designs that missed
+
+| gate | design | outcome |
+|---|---|---|
+| 4x | The poller | Shipped. 60%, 21% and 52%. A refusal still takes 40 µs, 17 of them in the kernel, and 65% needs under 30 |
+| | `Retry-After` stays at 4-5 s | About 8% fewer arrivals: 49% alone, and 72% with the rows above and below. In the simulation latency was then not normal in time after the overload |
+| | Refuse on arrival unless a request is well ahead of the last, to avoid displacing one | 55%, as without it |
+| 2x over HTTP/2 | The frame loop | Shipped. It missed in the two runs whose capacity was measured in a fast period. Pacing alone had [missed](#what-stands-in-the-way) too |
+| 2x over TLS | Handshakes with a weight of 4, or of 1 | The first is shipped, and met both gates in one of three runs |
+| A spike to 90% | A queue four times as long | All accepted at first try, with a p99 of 277, 624 and 624 ms, against 88-100% and 288-5,401 ms. Not adopted: it needs more connections in an overload, where it has only two runs. Both passed, against capacities from a slow period |
+| | Two decode slots on the core | 71% accepted, 8,026 ms |
+| Huge requests | Two decode slots on the core | 300 and 306 ms for the worst group, against 344 and 543. Not adopted, because of the row above |
+| | A credit of 64 MiB | 4,344 ms and 153 refusals, probably because the heavy tenant has that credit too |
+
+The five expected failures stay. They put every role and the driver on one or two CPUs, where the kernel's run queue decides. The flood's missed in three of three runs, and the others were not run again.
