@@ -196,6 +196,37 @@ and after this build's compaction. This build's answers to the 29 queries on tho
 | Cold: 4 to 15 times a warm peer's wall time, about as before | Fresh files: decompression 35%, wake-ups 10%, checksums and socket copies 5%. A host's lines: 121 requests for 0.5 MB, at 1.4 ms each on the workers and 1 ms in the store | Two or three dependent rounds, each as slow as its slowest request, about 70 ms. Fewer requests need another layout |
 | Bytes: 0.87 of DuckDB's on Kubernetes logs, 1.1 on Loki's; 21.6 per reference event | As in the third pass, and in [file-format.md](file-format.md#where-the-bytes-are) | Kubernetes 0.78 without any filter. Random IDs take 6.4 B of a reference event, and microsecond times would save 1.2 |
 
+## Fifth pass: cold chains
+
+A log of each read's start and end, on Kubernetes logs, showed where cold queries wait. A round takes 45 ms for 4 footers, and 70-100 ms for a few chunks of 2.7 MB. The fixed cost of a request is no lever:
+the S3 client is 9% of the workers' profile, and 30-40 ms of a cold query's CPU is the idle cluster during its wall time.
+
+| chain | change |
+|---|---|
+| A source's query read the token filters, although the footer had left one or two row groups | A first open skips them if the footer has excluded at least as many as those two, and the worker has up to 8 such files |
+| A search with a `LIMIT` scanned one file, then 8, then 64, each in two or three rounds | After 10 ms without a result, the window takes its next step early, up to 4 million rows. Tasks that the result no longer needs are cancelled |
+| A column of 200 bytes took a round of its own, because the searched text was an output too and so counted against the limit | Only chunks that the filter does not read count, and the limit grows with those that it does |
+| `_time` was read before the text, to cut a row group that overlaps the range | Both are read at once if there is no other filter |
+
+Without the cancellation, the early step still took two rounds in a simulation, and with it one. The query had waited for the files that it started in vain.
+
+The nine queries that these touch, on 3 million of Loki's logs, in three alternating pairs with a new seed each, on 4 cores of a busy VM. Geometric means of cold wall ms; the four changes were not timed apart:
+
+| | uncompacted, before | after | compacted, before | after |
+|---|---|---|---|---|
+| Each run | 261, 270, 249 | 215, 218, 197 | 185, 165, 157 | 139, 146, 147 |
+| CPU ms of each run | 209, 199, 178 | 192, 217, 190 | 75, 70, 77 | 72, 68, 76 |
+| Newest 100 with a word, first two pairs | 609 | 425 | 365 | 188 |
+| A source's newest 200 | 335 | 187 | 118 | 99 |
+| 50 lines of context | 303 | 177 | 154 | 106 |
+| Bytes by group | 211 | 159 | 211 | 157 |
+
+Warm CPU was 6-27% higher in each of those pairs, also for queries that no change touches, while the machine's load rose. Seven further runs on the same files, in mixed order, took 7.7-9.3 ms before and 8.4-9.8 after.
+So a cost of a few percent is possible. Over all 20 queries, one run each, the cold mean went from 223 to 201 ms before compaction, and stayed at 160 after it, while the load went from 20 to 35.
+
+**The roofline** is two rounds, the footer and the data, or about 110 ms. The better peer's mean is 20 ms from its page cache, so no change of the reads brings the cold ratio under 5. A second copy of each small read would, by the profile's
+distribution, save about 45 ms of 180 for twice the requests. It was not built.
+
 ## Summaries against an inverted index
 
 `experiments/lookup_indexes.go` builds each design over 4 million compacted Kubernetes events in 5 files, which stand for a day, and counts what a lookup of one token reads before the data.

@@ -96,7 +96,7 @@ The large logs are a quarter of 23 billion rows on a quarter of 96 cores. So the
 | 178,000 reads at 5,500 a second for one prefix | 32 s | 32 s | 32 s |
 
 The newer object store throttles a prefix at S3's 5,500 reads a second, and the older did not. The two-column scan, and nearly the top list, now run at that rate: 45,000 reads take 8.2 s. That is the likely cause of the slower
-two-column runs, but the 5.9 s were not diagnosed. Every file is under `packs/`, so a bucket that has not divided that prefix bounds all three scans at 32 s. Reading several row groups at once would fetch ten times the bytes.
+two-column runs, and the 5.9 s were [stalled retries](request-rate.md#a-scan-at-the-stores-rate). Every file is under `packs/`, so a bucket that has not divided that prefix bounds all three scans at 32 s. Reading several row groups at once would fetch ten times the bytes.
 Fewer reads need larger row groups, or a file that keeps the chunks of one column together.
 
 Below that rate, the two-column scan of 1.47 billion rows is not slower. With two workers and the store on 8 shared vCPUs, three alternations of two scans took 3.2-3.6 s before and 3.1-3.3 s after with `--object-faults none`.
@@ -112,9 +112,32 @@ A cached panel in one process took 106-120 µs before and 118-125 µs after, thr
 - **Lowering the memory estimate of small files along with that of row groups** had the same effect. A small file computes as soon as it is read.
 - We expected the join to be bound by its hash table. A quarter of its CPU is the second partitioning, a quarter boxing and a fifth the join itself.
 
+## Refusing early
+
+A query that cannot fit used to fill the last of its memory one task at a time. Now groups whose keys hardly repeat may take 3/4 of the shard's memory, and are refused once they take half of that and a linear extrapolation exceeds it.
+The earlier input of a join counts toward it. Waiting for that half protects a query whose filter matches only the files that are scanned first.
+
+The join of 2 x 36 million spans needs 872 MiB. On four workers with 250 MiB each and 4 shared cores, it would take 13 s if it fitted.
+
+| rule | refused after, s | 2 x 302 million on 32 cores, three runs |
+|---|---|---|
+| None | 6.7, 8.5 | 26-31 |
+| Distinct keys, estimated from how many have repeated so far, against the whole memory | never triggered | |
+| Linear, plus one task's output, against the whole memory | 5.2-6.6 | **27-30**: never triggered |
+| **Linear, against 3/4** | 4.5-5.4 | not run |
+
+- The first estimate took the 16% by which compaction shrinks even distinct keys for repetition. It was also needless: keys that repeat by less than a quarter at half of the memory cannot fit.
+- We had taken the large join for far too large. By the sizes of the small one it needs about 85% of the memory, so it passed the second rule and failed near its end. Under that rule, a join at 73% finished.
+- The sides are scanned in turn, so a refusal still takes the scan of the first and part of the second.
+
+## A frozen holder
+
+A merge task waited for a frozen holder until its calls gave up, and the query ended 5.8 s after the freeze, in simulated time. But starting again costs only as much as the query has run. So renewals now go out four times a second, and a holder
+is lost after two failures and the age of the exchange, at least 1 s and at most the lease. That cancels the merge tasks. A short query now ends within 2.5 s. One failure is not enough, since a pause of the coordinator causes it too.
+
 ## Open
 
-- A join or a grouping that does not fit is refused only once the memory is full, which takes most of its scan. Scanning again for each range of partitions would let it finish.
+- A join or a grouping that does not fit could finish by scanning again for each range of partitions.
 - `WHERE` is not pushed into the sides of a join, and a small side is not broadcast. All rows of one key must fit in one worker.
 - Window functions still run on the coordinator.
 - At most 64 workers merge, one for each partition.

@@ -94,11 +94,22 @@ emptied stores, backups, restores, a lowered and raised retention, and a tenant'
 The tasks use goroutines, so the coroutines of the older simulation could not drive them. Delays are a hash of the seed, the request and the time instead. The order of maps
 still varies, so a seed does not repeat exactly.
 
+## Listing an `object-store` node
+
+versitygw reads and sorts the whole directory for each page of 1,000 names. With 1.86 million objects, a listing had not ended after 5 minutes. The role now keeps the directory's names from the first page of a listing to its last, under an ID in the
+continuation token. Sharing them between listings would be wrong, since an inventory must see every object that was stored before it began. Subdirectories would have changed every name. `BenchmarkListing`, one run each on 4 busy cores:
+
+| objects | before, s | after |
+|---|---|---|
+| 50,000 | 2.8 | 1.6 |
+| 200,000 | 27.9 | 6.3 |
+
+The rest is linear, at 31 µs an object for client and server together.
+
 ## What remains
 
 - The controller holds 48 bytes for each sealed pack, 1.2 GB at 400 days, and its process reached 5.3 GiB. It reads all 2.7 GB of manifests in each term. Only
   names that start with the tenant and day would let it list and judge one part of the bucket at a time.
-- Each page of a listing makes an `object-store` node read its whole directory. With 1.86 million objects on one node, a listing had not ended after 5 minutes.
 - The planner of token indexes lists all final files of a table whenever they change, through the catalog's cache. Beyond 6 million files it reads manifests again.
 - Expiry advances in steps of 1/64 of the retention. At 400 days one step unseals 6 days, and its garbage records name 370,000 objects.
 - A `count(*)` lists every file, although the sections have the row counts.

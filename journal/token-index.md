@@ -114,19 +114,38 @@ footer, stripe and row group. The slowest of 90 reads takes about 100 ms, so tha
 **A wrong guess:** that builds are bound by the CPU. A file took two reads in sequence, so small files were indexed at the speed of the round trips. They are now read 32 ahead, and 256 go into one build if they have at most 4 GiB.
 The 289,000 then took five minutes with the `s3` profile.
 
+## The newest minutes
+
+The writers' files have no index, and row groups that are not full have no filter. At the largest tenant's rate they hold about 200 million events, which we expected to miss the gate. `experiments/measure_fresh_search.py` sends one
+tenant's events with compaction off, and searches cold for 5 present and 5 absent trace IDs. One run each:
+
+| events, and cores | table | files | median / worst, s | CPU-s | reads | MB |
+|---|---|---|---|---|---|---|
+| 18 million, 4 busy | logs | 150 | 0.39 / 0.43 | 0.45 | 340 | 99 |
+| | spans | 94 | 0.39 / 0.51 | 0.37 | 214 | 233 |
+| 50 million at 2 million a second, 32 idle | logs | 374 | 0.29 / 0.36 | 1.4 | 904 | 237 |
+| | spans | 202 | 0.52 / 0.58 | 1.4 | 552 | 666 |
+| 182 million with `--compress-packs`, 4 busy | logs | 1,541 | 3.0 / 3.2 | 3.9 | 2,862 | 545 |
+| | spans | 985 | 3.1 / 3.9 | 4.1 | 2,159 | 1,101 |
+
+The last load fell behind its schedule, so the driver was stopped and the searches were run without its final check. A load of 200 million on the 32 cores did not end within its timeout.
+
+The guess was wrong: the scan reads only the text columns, and meets the gate even on 4 cores. **A filter in each writer's row group was not built.** A file would still take two reads, its footer and a stripe, so the 1,000 reads of the target would be missed alike.
+It would save bytes and at most 4 CPU-s for each search, and tokenize each event once more, which is about 100 ns or 0.2 cores for this tenant all the time.
+
 ## What falls short
 
 **CPU.** A build took 146 ns for a log event, 181 for a span and 79 for a product event. Minutes later, on the same cores, ingest through all tiers took 5.3 µs for the reference mix, so the index adds **2.8%** for a large table. For Kubernetes logs it was
 635 ns beside 11.7 µs, **5.4%**. Each is one run, and leaves out reading the files and the two later merges. Under more load the builds took 190, 250 and 900 ns.
 
+On a running cluster, indexing 772 million log events in 128 linked files took 143 CPU-s of the compactors, or **185 ns an event** with the reads. Builds were 96% of their profile: tokenizing 54%, zstd 18%, and
+sorting and encoding the keys about 15%. No function had over 13%, and nothing was cut. The main job's compactors took 2.6 s more for each of its 63 million events than without indexes. That is what 0.9 billion events of its history cost at this rate,
+and a run whose history was too small for an index took 0.8 s, as before.
+
 Decompressing and tokenizing are 70% of a build of logs, and repeat what the row group's filter did. A merge could hand over its hashes, but only for rows that it encodes, and the final merge of unclustered data copies its row groups. Keeping them
 from the first merge needs a new section in every file of a large table, and a sort in two tiers. Neither is built. For clustered logs the first would save most of the cost.
 
 **Storage.** The reference mix of full files comes to 5.1%, from indexes of two to six files. Spans have an ID in each event, and 9.3% is 15 bits for each; the entropy at this rate of false positives is 13.8. The one bit
-between is each list's length.
-
-**The newest minutes.** The writers' files have no index, and row groups that are not full have no filter. At the largest tenant's rate those are about 200 million events, which a lookup scans. The runs above have none.
+between is each list's length. For 5%, spans would have 8 bits, and an absent ID would leave about 100 times as many files.
 
 **Small numbers.** A number below 2^32 in a numeric column is found only by that column's range.
-
-**Cold incident queries** were not changed. They are two to six round trips of 25 ms or more, beside peers that answer from a page cache in 5 to 30 ms.
