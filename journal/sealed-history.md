@@ -106,9 +106,15 @@ continuation token. Sharing them between listings would be wrong, since an inven
 
 The rest is linear, at 31 µs an object for client and server together.
 
+## The controller's memory
+
+Its process reached 5.3 GiB for 1.2 GB of sealed packs. The first load held them twice, since it concatenated the manifests' lists, and the collector then allowed as much garbage again. The array is now allocated once, and does not count
+toward the heap's growth. With 3 million files, 20 s after the start and in one run each, the controller had 491 MiB more than the other catalog before, and 232 MiB after. Its peak went from 901 to 789 MiB. By arithmetic, 400 days now take about 2 GiB.
+That was not measured: loading them did not end within 8 minutes on the busy machine.
+
 ## What remains
 
-- The controller holds 48 bytes for each sealed pack, 1.2 GB at 400 days, and its process reached 5.3 GiB. It reads all 2.7 GB of manifests in each term. Only
+- The controller holds 48 bytes for each sealed pack, 1.2 GB at 400 days. It reads all 2.7 GB of manifests in each term. Only
   names that start with the tenant and day would let it list and judge one part of the bucket at a time.
 - The planner of token indexes lists all final files of a table whenever they change, through the catalog's cache. Beyond 6 million files it reads manifests again.
 - Expiry advances in steps of 1/64 of the retention. At 400 days one step unseals 6 days, and its garbage records name 370,000 objects.
