@@ -1,24 +1,30 @@
 package exec_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// A term without a field is first looked for in an array's stored text, in which JSON may spell an ASCII letter as an escape.
-func TestKnownBugSearchMissesAnEscapedLetterInAnArray(t *testing.T) {
+func TestSearchFindsALetterThatAnArraySpellsAsAnEscape(t *testing.T) {
 	t.Parallel()
-	countMatches := func(array, search string) string {
-		return queryRows(t, "SELECT count(*) FROM logs WHERE search('"+search+"')", writeFile(t, numberEvents(fields{"tags": batch.Array(array)})))
-	}
-	require.Equal(t, "[[1]]", countMatches(`["value"]`, "value"))
-	require.Equal(t, "[[1]]", countMatches(`["\u0076alue"]`, "tags:value"))
-	if actual := countMatches(`["\u0076alue"]`, "value"); actual == "[[1]]" {
-		t.Log("unexpected pass")
-	} else {
-		t.Logf("expected failure: the search returned %s, expected [[1]]", actual)
+	for _, array := range []string{`["a",{"key":"value"}]`, `["\u003c",{"key":"\u0076alue"}]`, `["a",{"\u006Bey":"valu\u0065"}]`} {
+		for _, rowCount := range []int{1, 5000} {
+			written := writeFile(t, generateEvents(rowCount, func(index int) fields {
+				if index == rowCount/2 {
+					return fields{"tags": batch.Array(array)}
+				}
+				return fields{"tags": batch.Array(fmt.Sprintf(`["\u0066iller%d%s"]`, index, strings.Repeat(" padding", 30)))}
+			}))
+			for _, file := range []*testFile{written, mergeFiles(t, written)} {
+				for _, search := range []string{"value", "val*", "key:value", "tags:value", "tags.key:value"} {
+					assert.Equal(t, "[[1]]", queryRows(t, "SELECT count(*) FROM logs WHERE search('"+search+"')", file), "%s in %s, among %d rows", search, array, rowCount)
+				}
+			}
+		}
 	}
 }

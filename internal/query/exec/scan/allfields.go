@@ -84,7 +84,7 @@ func (g *RowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 		if !constraint.AllowsColumn(name, valueKinds[decoded.Kind]) {
 			return
 		}
-		arguments[0] = wrapEntries(decoded).DropUnusedEntries(&g.StepArena)
+		arguments[0] = g.wrapCanonicalEntries(decoded).DropUnusedEntries(&g.StepArena)
 		if matches := g.ConvertToTruths(g.ApplyKernel(call, arguments)); vector.ContainsTrue(matches.Truths) {
 			for index, row := range getPresentRows(decoded) {
 				states[row] |= uint32(matches.Truths[matches.Codes[index]] & 1)
@@ -98,8 +98,8 @@ func (g *RowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 func (g *RowGroup) mayMatchFolded(chunk *segment.Chunk, predicate *plan.Expression) bool {
 	defer g.StepArena.ReleaseTo(g.StepArena.GetMark())
 	// The chunk holds the values of every kind as text.
-	search, matchArray := g.newSearch(predicate, value.String), g.newSearch(predicate, value.Array).Match
-	matchString := search.Match
+	search, matchString := g.newSearch(predicate, value.Array), g.newSearch(predicate, value.String).Match
+	matchArray := search.Match
 	search.Match = func(text []byte) bool {
 		return matchString(text) || bytes.HasPrefix(text, []byte("[")) && matchArray(text)
 	}

@@ -1,7 +1,10 @@
 package scan
 
 import (
+	"bytes"
+	"encoding/hex"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/function"
@@ -141,7 +144,12 @@ func (g *RowGroup) findRows(storage *vector.Arena, chunk *segment.Chunk, search 
 // newSearch returns the search for values of kind, String or Array. REQUIRES: canSearch(predicate).
 func (g *RowGroup) newSearch(predicate *plan.Expression, kind value.Kind) *segment.Search {
 	arguments, constraint := g.NewArguments(predicate), predicate.Kernel.Constraint
+	var canonical []byte
 	search := &segment.Search{MatchSize: constraint.MatchSize, Match: func(text []byte) bool {
+		if kind == value.Array && value.MayHaveOptionalEscapes(value.ViewString(text)) {
+			canonical = value.AppendCanonicalEscapes(canonical[:0], value.ViewString(text))
+			text = canonical
+		}
 		arguments[0] = value.Value{Kind: kind, Text: value.ViewString(text)}
 		g.Meter.Charge(50 + len(text))
 		return predicate.Kernel.Evaluate(&g.Meter, arguments).IsTrue()
@@ -157,10 +165,36 @@ func (g *RowGroup) newSearch(predicate *plan.Expression, kind value.Kind) *segme
 					finder = constraint.PlainFinder
 				}
 			}
-			return findCandidate(g.Workspace, finder, text, from, to)
+			position := findCandidate(g.Workspace, finder, text, from, to)
+			if kind != value.Array {
+				return position
+			} else if position >= 0 {
+				to = position
+			}
+			if escape := findEscapedTokenByte(text, from, to); escape >= 0 {
+				return escape
+			}
+			return position
 		}
 	}
 	return search
+}
+
+// findEscapedTokenByte returns the first position from from to before to at which JSON text spells an ASCII token character as an
+// escape, or -1. A finder does not see that character.
+func findEscapedTokenByte(text []byte, from, to int) int {
+	const prefix = `\u00`
+	for ; from < to; from++ {
+		offset := bytes.Index(text[from:min(to+len(prefix)-1, len(text))], []byte(prefix))
+		if from += offset; offset < 0 || from+len(prefix)+2 > len(text) {
+			break
+		}
+		var character [1]byte
+		if _, err := hex.Decode(character[:], text[from+len(prefix):][:2]); err == nil && character[0] < utf8.RuneSelf && token.IsTokenRune(rune(character[0])) {
+			return from
+		}
+	}
+	return -1
 }
 
 // findCandidate is finder.FindCandidate in steps, between which it may yield.
