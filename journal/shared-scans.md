@@ -10,6 +10,25 @@ Each panel read each row group by itself, and the first query and the fill both 
 
 ## Result
 
+    ZORVANE_TOKEN_INDEX=false scripts/run-main-job.sh ./zorvane --disturbances 0s --duration 60s
+
+This is 144 dashboards over 10.3 billion events, on one AMD EPYC VM of 32 cores that the driver shared. The builds alternated, three runs each, and also differ by other work of the same hour.
+The host withheld over 290 CPU-s in the first run of *before* and in the last two of *after*.
+
+| | before (`58870321`) | after (`fe8dc0da`) |
+|---|---|---|
+| Panels that failed or took over 1 s, %: 10-20 s | 75, 36, 29 | 13, 12, 12 |
+| 30-40 s | 23, 15, 18 | 2.2, 2.8, 2.0 |
+| 50-60 s | 8.4, 4.9, 6.2 | 0, 0, 0 |
+| Panel p99 at 50-60 s, ms | 21,371 or the timeout | 183, 176, 156 |
+| 7-day panels in the last 10 s, p99, ms | the timeout | 217, 109, **599** |
+| Failed panels, of 6,912 | 819, 396, 471 | 38, 51, 40 |
+| Rows scanned per new row at 50-60 s | 49, 52, 52 | **7.1, 7.9, 12.4** |
+
+The last dashboard loads in 40-50 s, against a limit of about 21 s. The rows above 1 are probably the unaligned starts of the largest tenants, which keep no rows and have up to 100 links at one time.
+
+The gain of each change:
+
     zorvane dev --gateways 1 --object-stores 1
     zorvane bench --tenants 20 --dashboards 20 --rate 20000 --windows mixed --late-fraction 0.002 --history-events 10000000 \
         --duration 80s --report-interval 10s --no-compact
