@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -125,4 +128,59 @@ func TestKeyStaysRevokedThroughARollbackAndARestore(t *testing.T) {
 	})
 	request := api.CreateKeyRequest{Scopes: []tenant.Scope{tenant.ScopeIngest}, Hash: tenant.HashSecret(a.key.Secret)}
 	require.ErrorContains(t, d.admin.CallJSON(ctx, http.MethodPost, "/admin/v1/tenants/acme/keys", request, nil), "key_revoked")
+}
+
+func TestRevokedKeyOnTheBulkPathIsWithheldWhilePayloadsAreUnreadable(t *testing.T) {
+	t.Parallel()
+	ctx, d := t.Context(), startDeployment(t, map[string]string{"SWEEP_INTERVAL": "200ms"})
+	otherSide := slices.DeleteFunc(slices.Concat(metastoreNodes, clientNodes), func(name string) bool { return name == "gateway-1" || slices.Contains(queueNodes, name) })
+	reader, revoked := d.createAdminAccount("acme", "ingest_path=bulk"), account{t: t}
+	revoked.createKey(d, "acme")
+	unused, err := d.admin.CreateKey(ctx, "acme", tenant.ScopeRead)
+	require.NoError(t, err)
+	d.runCommand("key", "revoke", "acme", unused.ID) // gateway-1 confirms it once it has saved all keys.
+	d.sendUntilPointerIsAppended(reader)
+
+	// gateway-1 is paused, and the restart of its peers closes the connections that could carry the revocation.
+	require.NoError(t, d.processes["gateway-1"].Process.Signal(syscall.SIGSTOP))
+	d.killNodes(slices.Concat(otherSide, queueNodes)...)
+	d.spawnNodes(otherSide...)
+	admin := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: d.environment["ADMIN_TOKEN"]})
+	waitUntil(t, "the key is revoked", func(ctx context.Context) error {
+		return admin.CallJSON(ctx, http.MethodDelete, "/admin/v1/tenants/acme/keys/"+revoked.key.ID+"?missing_ok=true", nil, nil)
+	})
+	d.killNodes(otherSide...)
+
+	const requestCount = 20
+	d.spawnNodes(queueNodes...)
+	require.NoError(t, d.processes["gateway-1"].Process.Signal(syscall.SIGCONT))
+	for number := range requestCount {
+		waitUntil(t, "the isolated side accepts the event", func(ctx context.Context) error {
+			_, err := revoked.client.Ingest(ctx, client.IngestRequest{Table: tenant.Logs, Body: fmt.Appendf(nil, `{"revoked": %d}`, number), IdempotencyKey: "key"})
+			return err
+		})
+	}
+	paths, err := filepath.Glob(filepath.Join(d.directory, "object-store-*", "objects", "*", objstore.PayloadPrefix, "*"))
+	require.NoError(t, err)
+	invertFiles(t, paths)
+	d.spawnNodes(otherSide...)
+	waitUntil(t, "the acknowledged requests are committed", d.admin.Compact)
+	invertFiles(t, paths)
+
+	waitUntil(t, "the requests are withheld", func(ctx context.Context) error {
+		response, err := reader.client.Query(ctx, api.QueryRequest{SQL: "SELECT count(revoked) FROM logs"})
+		if err != nil {
+			return err
+		}
+		require.Equal(t, "[[0]]", fmt.Sprintf("%s", response.Rows))
+		status, err := d.admin.GetClusterStatus(ctx)
+		if problems := fmt.Sprint(status.Problems); err == nil && (!strings.Contains(problems, "requests_withheld") || strings.Contains(problems, "records_quarantined")) {
+			return fmt.Errorf("the problems are %s", problems)
+		}
+		return err
+	})
+	d.runCommand("key", "release", "acme", revoked.key.ID)
+	response, err := reader.client.Query(ctx, api.QueryRequest{SQL: "SELECT count(revoked) FROM logs"})
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("[[%d]]", requestCount), fmt.Sprintf("%s", response.Rows))
 }

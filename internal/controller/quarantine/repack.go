@@ -88,6 +88,11 @@ func (m *Manager) repackQuarantined(ctx context.Context, entry packmeta.Entry, i
 	if err != nil {
 		return err
 	}
+	return m.replaceRecords(ctx, entry, items, records, data)
+}
+
+// replaceRecords replaces items of entry by a new pack of records, which are parallel to items and have offsets into data.
+func (m *Manager) replaceRecords(ctx context.Context, entry packmeta.Entry, items []int, records []packmeta.QuarantinedRecord, data []byte) error {
 	ctx, endLease := context.WithCancel(ctx)
 	defer endLease()
 	lease, err := m.Metastore.NewUploadLeases(ctx).Acquire(ctx)

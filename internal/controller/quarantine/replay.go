@@ -165,7 +165,9 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 	if replay.Data, err = callWriter(ctx, m, payload.ClaimRecord, &payload.QueuedPointer{
 		Pointer: payload.DecodePointer(encoded), Partition: q.record.Partition, QueueOffset: q.record.QueueOffset, Data: encoded,
 		IsLate: !q.record.IsClaimDeferred(), IsExclusive: isExclusive,
-	}); err != nil {
+	}); apierror.HasCode(err, payload.ErrKeyRevoked.Code) {
+		return m.withholdPayload(ctx, q, payload.DecodePointer(encoded))
+	} else if err != nil {
 		return err
 	}
 	if len(replay.Data) == 0 {

@@ -8,7 +8,11 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -21,6 +25,22 @@ func (m *Manager) listWithheldRecords() map[tenant.KeyRef][]quarantinedItem {
 		}
 	}
 	return recordsByKey
+}
+
+// withholdPayload replaces q, which holds pointer, by a withheld record with the same position in the queue.
+func (m *Manager) withholdPayload(ctx context.Context, q quarantinedItem, pointer *payload.Pointer) error {
+	data, err := pointer.ReadRecord(ctx, m.Objects)
+	if err != nil {
+		return err
+	}
+	header, err := batch.DecodeHeader(data)
+	if err != nil {
+		return err
+	}
+	record := *q.record
+	record.Offset, record.Size, record.Checksum = 0, int64(len(data)), crc32c.Checksum(data)
+	record.Reason = packmeta.FormatWithheldReason(header.GetUnverifiedKeyID())
+	return m.replaceRecords(ctx, q.entry, []int{q.item}, []packmeta.QuarantinedRecord{record}, data)
 }
 
 func (m *Manager) reportWithheldRecords() {

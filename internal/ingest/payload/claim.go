@@ -42,6 +42,9 @@ type ClaimResult struct {
 // ErrWinnerUnreadable is the result of [ClaimRecord] for a record that needs IsExclusive, because it has lost a claim to an unreadable pointer.
 var ErrWinnerUnreadable = apierror.New(apierror.Unavailable, "winner_unreadable", "an earlier copy is a pointer whose payload is unreadable")
 
+// ErrKeyRevoked is the result of [ClaimRecord] for a pointer whose record must be withheld. It has claimed nothing.
+var ErrKeyRevoked = apierror.New(apierror.Unavailable, "record_withheld", "the payload was sent after the revocation of its API key")
+
 // IsUnreadableReason reports whether reason is that of a record that is quarantined as a pointer.
 func IsUnreadableReason(reason string) bool { return strings.HasPrefix(reason, ErrUnreadable.Error()) }
 

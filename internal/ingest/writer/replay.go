@@ -20,8 +20,15 @@ func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer)
 		return nil, err
 	}
 	location := dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}
-	winners, err := w.claimQuarantined(ctx, claimScope{isLate: queued.IsLate, Scope: dedupclient.Scope{IsExclusive: queued.IsExclusive}},
-		[]record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}})
+	records := []record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}}
+	if queued.Pointer != nil { // Its header was unreadable at its commit, so its key is not checked yet.
+		if err := w.withholdRevokedRecords(ctx, records); err != nil {
+			return nil, err
+		} else if records[0].err != nil {
+			return nil, payload.ErrKeyRevoked
+		}
+	}
+	winners, err := w.claimQuarantined(ctx, claimScope{isLate: queued.IsLate, Scope: dedupclient.Scope{IsExclusive: queued.IsExclusive}}, records)
 	if err != nil || len(winners) == 0 {
 		return nil, err
 	}
