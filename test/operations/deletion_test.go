@@ -160,15 +160,14 @@ func TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries(t *testing
 	require.NotContains(t, audited, secret)
 }
 
-func TestDeletionCoversAQuarantinedRequest(t *testing.T) {
-	t.Parallel()
-	d, secret := startDeployment(t, quickErasure), strings.ToLower(rand.Text())
-	a := d.createAdminAccount("first", "ingest_path=bulk")
+// deleteQuarantinedEvents sends requests with secret, corrupts their payloads at paths, and deletes the events with secret.
+func (d *deployment) deleteQuarantinedEvents(a *account, secret string) (deletionID string, requests []client.IngestRequest, paths []string) {
+	t := d.t
 	d.sendUntilPointerIsAppended(a)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	d.killNodes("writer-0", "writer-1")
 	waitUntil(t, "a payload has the event", func(context.Context) error {
-		a.sendMixedRequest(secret)
+		requests = append(requests, a.sendMixedRequest(secret))
 		if strings.Contains(fmt.Sprint(storedfiles.ListFilesWithText(d.directory, secret)), objstore.PayloadPrefix) {
 			return nil
 		}
@@ -182,11 +181,35 @@ func TestDeletionCoversAQuarantinedRequest(t *testing.T) {
 	deletion, err := a.client.DeleteEvents(t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Search: secret}})
 	require.NoError(t, err)
 	a.waitForStage(deletion.ID, api.StageQuarantine)
+	return deletion.ID, requests, paths
+}
 
+func TestDeletionCoversAQuarantinedRequest(t *testing.T) {
+	t.Parallel()
+	d, secret := startDeployment(t, quickErasure), strings.ToLower(rand.Text())
+	a := d.createAdminAccount("first", "ingest_path=bulk")
+	deletionID, _, paths := d.deleteQuarantinedEvents(a, secret)
 	invertFiles(t, paths)
-	a.waitForStage(deletion.ID, "")
+	a.waitForStage(deletionID, "")
 	d.requireEachEventOnce(a)
 	require.Empty(t, storedfiles.ListFilesWithText(d.directory, secret))
+}
+
+func TestDeletionCoversTheResendOfALostPayload(t *testing.T) {
+	t.Parallel()
+	d, secret := startDeployment(t, quickErasure), strings.ToLower(rand.Text())
+	a := d.createAdminAccount("first", "ingest_path=bulk")
+	deletionID, requests, _ := d.deleteQuarantinedEvents(a, secret)
+	for _, request := range requests {
+		_, err := a.client.Ingest(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.NoError(t, d.admin.Compact(t.Context()))
+	response, err := a.client.Query(t.Context(), api.QueryRequest{SQL: "SELECT count(email) FROM logs"})
+	require.NoError(t, err)
+	require.Equal(t, "[[0]]", fmt.Sprintf("%s", response.Rows))
+	d.requireEachEventOnce(a)
+	a.waitForStage(deletionID, "")
 }
 
 // invertFiles flips every bit of the files that exist.

@@ -98,6 +98,7 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 			winners = append(winners, r)
 		}
 	}
+	w.deferCoveredResends(ctx, scope, winners)
 	return winners, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
@@ -58,6 +59,7 @@ func (c *Config) GetSyncInterval() time.Duration {
 type Catalog interface {
 	lookup.Catalog
 	ListQuarantined(ctx context.Context, partitions []uint32) ([]packmeta.QuarantinedRecord, error)
+	ListCoveredRecords(ctx context.Context) ([]packmeta.QuarantinedRecord, error)
 }
 
 // Dependencies are the clients of the other roles.
@@ -89,6 +91,8 @@ type writer struct {
 	finder           *lookup.Finder
 	// sharedLookups has the streams for which a lookup of the shared partitions is running.
 	sharedLookups sync.Map
+	// coveredRequests is nil until a tenant with a deletion has a record.
+	coveredRequests atomic.Pointer[coveredRequestSet]
 }
 
 // Run consumes the partitions that the controller assigns to n, until ctx ends.

@@ -52,6 +52,16 @@ func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[
 	})), nil
 }
 
+func (s *server) serveCoveredRecords(ctx context.Context, _ *struct{}) (*[]packmeta.QuarantinedRecord, error) {
+	if _, err := s.establishSnapshot(ctx, false); err != nil {
+		return nil, err
+	}
+	return new(slices.DeleteFunc(s.replica.ListQuarantined(), func(record packmeta.QuarantinedRecord) bool {
+		return record.IsClaimDeferred() || record.IsWithheld() ||
+			!slices.ContainsFunc(s.replica.ListDeletions(record.Tenant), func(deletion packmeta.Entry) bool { return deletion.CoversRecord(&record) })
+	})), nil
+}
+
 // ListDeferredClaims returns the records with a deferred claim at a linearizable snapshot.
 func (r *Replica) ListDeferredClaims(ctx context.Context) ([]packmeta.QuarantinedRecord, error) {
 	err := r.Sync(ctx)

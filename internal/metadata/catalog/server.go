@@ -69,6 +69,7 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	catalogclient.CommitWaitProcedure.Handle(n.Mux, s.serveCommitWait)
 	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
 	catalogclient.QuarantinedProcedure.Handle(n.Mux, s.serveQuarantined)
+	catalogclient.CoveredRecordsProcedure.Handle(n.Mux, s.serveCoveredRecords)
 	catalogclient.UsageProcedure.Handle(n.Mux, s.serveUsage)
 	catalogclient.ReadDocumentKeyProcedure.Handle(n.Mux, s.serveDocumentKey)
 	catalogclient.PinProcedure.Handle(n.Mux, func(_ context.Context, pin *catalogclient.Pin) (*struct{}, error) {

@@ -9,10 +9,11 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
-// The procedures behind [Client.ListLookupFiles] and [Client.ListQuarantined].
+// The procedures behind [Client.ListLookupFiles], [Client.ListQuarantined] and [Client.ListCoveredRecords].
 var (
-	LookupFilesProcedure = rpc.Procedure[LookupRequest, []File]("catalog/ListLookupFiles")
-	QuarantinedProcedure = rpc.Procedure[[]uint32, []packmeta.QuarantinedRecord]("catalog/ListQuarantined")
+	LookupFilesProcedure    = rpc.Procedure[LookupRequest, []File]("catalog/ListLookupFiles")
+	QuarantinedProcedure    = rpc.Procedure[[]uint32, []packmeta.QuarantinedRecord]("catalog/ListQuarantined")
+	CoveredRecordsProcedure = rpc.Procedure[struct{}, []packmeta.QuarantinedRecord]("catalog/ListCoveredRecords")
 )
 
 // LookupRequest selects the files in which a writer looks for earlier copies of requests and events.
@@ -32,6 +33,12 @@ func (c *Client) ListLookupFiles(ctx context.Context, request LookupRequest) ([]
 // ListQuarantined returns the quarantined records of partitions at a linearizable snapshot, without those whose claim is deferred.
 func (c *Client) ListQuarantined(ctx context.Context, partitions []uint32) ([]packmeta.QuarantinedRecord, error) {
 	return callAnyCatalog(ctx, c, QuarantinedProcedure, &partitions)
+}
+
+// ListCoveredRecords returns the quarantined records that a deletion covers at a linearizable snapshot, without those that are withheld
+// or whose claim is deferred.
+func (c *Client) ListCoveredRecords(ctx context.Context) ([]packmeta.QuarantinedRecord, error) {
+	return callAnyCatalog(ctx, c, CoveredRecordsProcedure, &struct{}{})
 }
 
 // callAnyCatalog returns the first answer. It calls the next catalog when one fails or is slow.
