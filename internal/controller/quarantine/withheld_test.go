@@ -82,8 +82,9 @@ func TestWithheldRecordsLeaveASharedPackWithoutAReadForEach(t *testing.T) {
 	require.Less(t, readCount, recordCount/2)
 	scan, err := c.Metastore.ScanEntries(t.Context())
 	require.NoError(t, err)
-	require.Len(t, scan.Changes, 1)
-	moved := scan.Changes[0].Pack
+	entries := slices.DeleteFunc(slices.Collect(scan.ScannedEntries), func(entry packmeta.Entry) bool { return entry.Tier == packmeta.TierKey })
+	require.Len(t, entries, 1)
+	moved := entries[0].Pack
 	require.Len(t, moved.Quarantined, recordCount)
 	data, err := c.Objects.ReadRange(t.Context(), objstore.Object{Name: moved.Object, Locations: moved.Locations}, 0, moved.Size)
 	require.NoError(t, err)
