@@ -27,6 +27,8 @@ type http2Stream struct {
 	// sendWindowChange is relative to the connection's initialSendWindow.
 	sendWindowChange int64
 	isRemoved        bool
+	// isAnswered is set if the reply has ended before the request.
+	isAnswered bool
 
 	body  http2Body
 	reply http2Reply
@@ -109,7 +111,11 @@ func (s *http2Stream) runHandler(handler http.Handler, r *http.Request) {
 		h.logPanic(recover())
 		h.mutex.Lock()
 		defer h.unlockAndSend()
-		switch isComplete := hasReturned && s.reply.sendContent(true) == nil; {
+		isComplete := hasReturned && s.reply.sendContent(true) == nil
+		if isComplete && !s.body.isEnded {
+			s.discardRemainingBody()
+		}
+		switch {
 		case s.isRemoved:
 		case !isComplete:
 			h.resetStream(s.id, http2.ErrCodeInternal)
@@ -122,6 +128,20 @@ func (s *http2Stream) runHandler(handler http.Handler, r *http.Request) {
 	}()
 	handler.ServeHTTP(&s.reply, r)
 	hasReturned = true
+}
+
+// discardRemainingBody gives the client resetDelay to read the complete reply and to end its stream. curl reports a protocol error
+// in place of a reply that arrives together with a reset. REQUIRES: the connection's mutex is held.
+func (s *http2Stream) discardRemainingBody() {
+	s.isAnswered = true
+	s.cancel()
+	s.body.discardData(errStreamClosed)
+	s.connection.startSending()
+	for deadline := time.Now().Add(resetDelay); !s.isRemoved; {
+		if waitUntil(&s.body.isReadable, deadline) {
+			return
+		}
+	}
 }
 
 // dataChunk is a node in a list of received bytes, of which data[start:end] are unread.
@@ -171,6 +191,9 @@ func (b *http2Body) addData(data []byte, isEnd bool) error {
 		count := copy(b.last.data[b.last.end:], data)
 		b.last.end, data = b.last.end+count, data[count:]
 	}
+	if isEnd && b.stream.isAnswered { // The client's next frame may open a stream in its place.
+		b.stream.connection.removeStream(b.stream.id)
+	}
 	b.isReadable.Broadcast()
 	return nil
 }
@@ -178,7 +201,7 @@ func (b *http2Body) addData(data []byte, isEnd bool) error {
 func (b *http2Body) releaseWindows(byteCount int) {
 	h := b.stream.connection
 	h.releaseWindow(0, &h.receiveWindow, byteCount)
-	if !b.isEnded && b.err == nil {
+	if !b.isEnded && !b.stream.isRemoved {
 		h.releaseWindow(b.stream.id, &b.window, byteCount)
 	}
 }

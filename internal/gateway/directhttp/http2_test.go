@@ -279,3 +279,22 @@ func TestHTTP2ConnectionEndsAfterItsRequests(t *testing.T) {
 		})
 	}
 }
+
+// curl discards a reply if the reset of its stream arrives with it.
+func TestHTTP2ResetDoesNotAccompanyAnEarlyReply(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, newHTTPServer(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	c, start := connectFrameClient(t, server.address), time.Now()
+	c.openStream(1)
+	require.True(t, waitForFrame[*http2.MetaHeadersFrame](c).StreamEnded())
+	require.Equal(t, http2.ErrCodeNo, waitForFrame[*http2.RSTStreamFrame](c).ErrCode)
+	require.GreaterOrEqual(t, time.Since(start), resetDelay)
+
+	// A stream that the client ends after its reply no longer counts toward maxStreamCount.
+	for index := range uint32(maxStreamCount + 1) {
+		id := 2*index + 3
+		c.openStream(id)
+		require.Equal(t, id, waitForFrame[*http2.MetaHeadersFrame](c).StreamID)
+		require.NoError(t, c.WriteData(id, true, []byte("late")))
+	}
+}
