@@ -80,9 +80,20 @@ The shortest remaining fill first would finish more dashboards sooner, but two t
 | With saturated CPUs, gateways sent a tenant to a second coordinator, which repeated the fill for a minute after its last client | Two workers logged the same steps | Only the tenant's first worker continues without clients |
 | Deleting a checkpoint asked every store | 360 deletions a second for 22 writes | Only its locations |
 
+## Fallback coordinators
+
+The second run at a quarter of the full size did not collapse: 20,000 goroutines in all, and 87% of the panels answered after 150 s. But 4 fills a second failed, and the workers read 25 checkpoints a second.
+The query rate of one worker moved between 21 and 121 a second, which suggests that gateways kept leaving busy workers whose probes were late. That would explain the rest, by reading the code:
+
+- Up to three workers held each tenant's slices, and ran its fills.
+- They read and deleted each other's checkpoints. A newer copy replaced a window whose fill was running. That fill failed, and its query scanned the whole window without slices.
+
+Now a checkpoint never replaces a window that is being updated. A fallback coordinator writes none, its slices are evicted first, and its steps count 64 times in the queue.
+Refusing cold queries there would fail them for as long as a gateway cannot reach a live first worker. **These changes were not measured at that size.**
+
 ## What remains
 
 - A panel that arrives after the first step of its dashboard reads all files again.
 - In a shared scan, the token filters of a file prune only if every member has a filter.
-- A second coordinator still repeats a fill while its clients wait.
+- Gateways still leave a busy coordinator. The fallback then holds a copy of the slices, and repeats fills with idle capacity.
 - Under overload a large fill gets its first step, and so its first partial result, only after the smaller ones.

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// fallbackCostFactor lets a fill that the tenant's first coordinator probably runs too use little besides idle capacity.
+	fallbackCostFactor = 64
 	// refreshLead puts a refresh that is too long to be interactive before all fills and scans of its tenant.
 	refreshLead = 24 * time.Hour
 	// refreshShardFactor gives a refresh, for which a client waits every time, more workers than a scan of as many bytes.
@@ -144,6 +146,9 @@ func admitJobs(ctx context.Context, jobs []*sharedJob) (release func(), err erro
 	c := e.coordinator
 	wait := func() (err error) {
 		cost := float64(rowCount) / cmp.Or(e.request.Tenant.Limits.Weight, 1)
+		if e.isFallback() {
+			cost *= fallbackCostFactor
+		}
 		release, err = c.tenants.fills.admit(ctx, c.dependencies.Worker.GetCPUSlotCount(), &e.tenant.fills, cost)
 		return err
 	}

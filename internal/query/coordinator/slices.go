@@ -24,7 +24,7 @@ func (c *Coordinator) KeepCheckpoints(ctx context.Context) { c.slices.Run(ctx) }
 // openWindow sets e.window, once. It stays nil if the query bypasses slices. isOnlyScan is set if e.plan is the whole statement.
 func (e *execution) openWindow(ctx context.Context, isOnlyScan bool) {
 	if request := e.request; !e.bypassesSlices && !request.NoCache && !request.IsTail && request.AfterSnapshot == 0 && request.UntilSnapshot == 0 && e.window == nil {
-		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, isOnlyScan && !request.IsPaired)
+		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, timeslice.OpenOptions{MayBePanel: isOnlyScan && !request.IsPaired, IsFallback: e.isFallback()})
 	}
 }
 
@@ -101,7 +101,6 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 	request := timeslice.Request{
 		Tenant: e.request.Tenant, Plan: e.plan, AllowStale: e.request.AllowStale, MinSnapshot: e.request.MinSnapshot, Snapshot: snapshot,
 		OpenScanner: template.openScanner, ExpectFiles: e.progress.expectFiles,
-		IsFirstChoice: template.isFirstChoice,
 		// All queries that fit in the slots and their queue may wait for one update.
 		ReleaseSlot: e.tenant.querySlots.lendSlot, MaxWaiterCount: limits.QueryConcurrency + waitingPerSlot*(limits.QueryConcurrency+1),
 	}
@@ -111,12 +110,13 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 	return request
 }
 
-// isFirstChoice reports whether this node is the first available one of the tenant's shard.
-func (e *execution) isFirstChoice() bool {
+// isFallback reports whether another available worker precedes this node in the tenant's shard. Gateways then send its queries
+// here only while that one answers their probes late.
+func (e *execution) isFallback() bool {
 	dependencies := &e.coordinator.dependencies
 	shard := dependencies.Router.SelectShard(e.request.Tenant.Ref(), routing.MinShardSize)
 	index := slices.IndexFunc(shard, routing.Node.IsAvailable)
-	return index < 0 || shard[index].Name == dependencies.Name
+	return index >= 0 && shard[index].Name != dependencies.Name
 }
 
 // previewSlices publishes the answer over covered. An expression may fail over some of the rows only, so it ignores errors.

@@ -124,13 +124,25 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.addSavedWindowsLocked(t, windows)
+	t.replaced = nil
+	for _, object := range listed {
+		t.addKnownNames(object.Name)
+		t.replaced = append(t.replaced, object.Object)
+	}
+	close(t.loaded)
+	t.loaded = nil
+}
+
+// addSavedWindowsLocked replaces older copies of windows, except those with a running update, which would end as if evicted.
+func (s *Store) addSavedWindowsLocked(t *tenantWindows, windows []savedWindow) {
 	var added []*window
 	// The windows are most recently used first.
 	for _, saved := range slices.Backward(windows) {
 		// The snapshots decide which copy of a window is newer, since the workers' clocks may differ.
 		w := findWindow(t.plans[saved.key], saved.bounds, saved.usedAt)
 		if _, snapshot := saved.set.getSnapshots(); w != nil && !slices.Contains(added, w) {
-			if _, ownSnapshot := w.set.getSnapshots(); ownSnapshot >= snapshot {
+			if _, ownSnapshot := w.set.getSnapshots(); ownSnapshot >= snapshot || len(w.lock) > 0 {
 				continue
 			}
 			s.removeWindowLocked(w)
@@ -139,13 +151,6 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 		w.isRepeated, added = true, append(added, w)
 		s.publishLocked(w, saved.set)
 	}
-	t.replaced = nil
-	for _, object := range listed {
-		t.addKnownNames(object.Name)
-		t.replaced = append(t.replaced, object.Object)
-	}
-	close(t.loaded)
-	t.loaded = nil
 }
 
 // readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. It lists those only if the
@@ -201,7 +206,7 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 		}
 		if age := time.Since(t.writtenAt); t.byUse.Len() == 0 && t.loaded == nil {
 			delete(s.tenants, owner)
-		} else if usesCheckpoints && t.loaded == nil && (t.hasChanged && age >= checkpointInterval || t.hasFill && age >= fillCheckpointInterval) {
+		} else if usesCheckpoints && !t.isFallback && t.loaded == nil && (t.hasChanged && age >= checkpointInterval || t.hasFill && age >= fillCheckpointInterval) {
 			due = append(due, t)
 		}
 	}

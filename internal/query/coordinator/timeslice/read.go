@@ -38,8 +38,6 @@ type Request struct {
 
 	// ReleaseSlot lets another query of the tenant run while this one waits for a fill or for another's update.
 	ReleaseSlot func() (reacquire func())
-	// IsFirstChoice reports whether the tenant's next refresh will come to this coordinator, unless that fails.
-	IsFirstChoice func() bool
 	// MaxWaiterCount bounds the tenant's queries that have done so.
 	MaxWaiterCount int
 	// Preview, unless nil, is called after steps of a fill with the newest times that are covered, and their partial results.
@@ -96,7 +94,7 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	s, lock := w.store, w.window.lock
 	var waiting *waiter
 	w.addClient(request.Plan.TimeRange.Min)
-	defer func() { w.removeClient(ctx, request, waiting) }()
+	defer func() { w.removeClient(ctx, waiting) }()
 	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
 	startUpdate := func() {
 		updateCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -183,8 +181,8 @@ func (w *Window) addWaiter(request Request) (*waiter, error) {
 
 // removeClient lets a running update continue for abandonTimeout after the last client. It ends at once if an operator cancelled
 // that client, if it was the window's only query, if the tenant has as many such updates as it may run queries, or if this
-// coordinator only stood in for a slow one, whose fill it would repeat. waiting may be nil.
-func (w *Window) removeClient(ctx context.Context, request Request, waiting *waiter) {
+// coordinator is the fallback for a slow one, whose fill it would repeat. waiting may be nil.
+func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	shared, t := w.window, w.window.owner
@@ -195,7 +193,7 @@ func (w *Window) removeClient(ctx context.Context, request Request, waiting *wai
 	if shared.clientCount--; shared.clientCount > 0 || shared.cancelUpdate == nil {
 		return
 	}
-	if !errors.Is(context.Cause(ctx), ctx.Err()) || shared.firstQueryDone != nil || t.abandonedCount >= t.tenant.Limits.QueryConcurrency || !request.IsFirstChoice() {
+	if !errors.Is(context.Cause(ctx), ctx.Err()) || shared.firstQueryDone != nil || t.abandonedCount >= t.tenant.Limits.QueryConcurrency || t.isFallback {
 		shared.cancelUpdate()
 		return
 	}
@@ -250,7 +248,11 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	if isBypassed {
 		return nil, ErrUnavailable
 	}
-	defer func() { s.metrics.recordUpdate(u.getKind(), err) }()
+	defer func() {
+		if s.metrics.recordUpdate(u.getKind(), err); u.isFill && getResultLabel(err) == "failed" {
+			s.Logger.Info("fill of slices failed", "tenant", request.Tenant.ID, "code", apierror.From(err).Code, "is_scanned", errors.Is(err, ErrUnavailable))
+		}
+	}()
 	u.scanner = u.OpenScanner()
 	defer u.scanner.Close()
 	// After its first slice, a window deserves an early checkpoint even if its fill took one step.

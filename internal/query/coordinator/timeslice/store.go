@@ -83,6 +83,7 @@ type Dependencies struct {
 // Invariants:
 //  1. size is the sum of the windows' sizes, and at most capacity.
 //  2. Eviction first drops kept rows. It then takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
+//     Tenants with isFallback go before the others.
 type Store struct {
 	Dependencies
 	capacity int64
@@ -111,6 +112,8 @@ type tenantWindows struct {
 	// abandonedCount is the number of running updates whose client has left.
 	abandonedCount int
 	divisionCount  int
+	// isFallback is OpenOptions.IsFallback of the last query. The windows are then copies, which get no checkpoint.
+	isFallback bool
 	checkpointState
 }
 
@@ -172,9 +175,17 @@ func isSliceable(p *plan.Plan) bool {
 	return p.Shape != plan.Events || p.Limit == plan.NoLimit || p.Limit > 0 && p.GetRetainedRowCount() <= maxRetainedRowCount
 }
 
+// OpenOptions describes a query to Open.
+type OpenOptions struct {
+	// MayBePanel allows the first query of a window to be a fill.
+	MayBePanel bool
+	// IsFallback reports that the tenant has another coordinator, which gateways prefer.
+	IsFallback bool
+}
+
 // Open returns the window of p, or nil if p cannot have one. It first loads a checkpoint that another worker wrote for owner.
-// ctx ends with the query. mayBePanel allows the first query of a window to be a fill.
-func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, mayBePanel bool) *Window {
+// ctx ends with the query.
+func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, options OpenOptions) *Window {
 	if s.capacity == 0 || !isSliceable(p) {
 		return nil
 	}
@@ -182,12 +193,13 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, may
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t, key, now := s.getTenantLocked(owner), p.GetCacheKey(), time.Now()
+	t.isFallback = options.IsFallback
 	w := findWindow(t.plans[key], p.TimeRange, now)
 	if w == nil {
 		set := borrowSlices(t.plans[key], p, now)
 		w = s.addWindowLocked(t, key, p.TimeRange, now)
 		w.isRepeated, w.firstQueryDone = len(set.spans) > 0, ctx.Done()
-		if w.mayBePanel = mayBePanel && p.Shape == plan.Groups && isLikelyToSlide(p.TimeRange, now); w.mayBePanel {
+		if w.mayBePanel = options.MayBePanel && p.Shape == plan.Groups && isLikelyToSlide(p.TimeRange, now); w.mayBePanel {
 			t.findPanelsLocked(w)
 		}
 		s.publishLocked(w, set)
@@ -343,7 +355,7 @@ func (s *Store) selectVictimLocked() *window {
 		if first := t.byUse.Front().Value.(*window); oldest == nil || first.usedAt.Before(oldest.usedAt) {
 			oldest = first
 		}
-		if largest == nil || t.getUsage() > largest.getUsage() {
+		if largest == nil || t.isFallback && !largest.isFallback || t.isFallback == largest.isFallback && t.getUsage() > largest.getUsage() {
 			largest = t
 		}
 	}

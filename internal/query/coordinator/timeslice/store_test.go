@@ -18,7 +18,7 @@ func TestEvictionSparesSmallTenantsAndRepeatedWindows(t *testing.T) {
 	openWindow := func(tenantID string, number int) *Window {
 		p, err := plan.Compile(plan.Request{SQL: fmt.Sprint("SELECT count(*) FROM logs WHERE a = ", number)})
 		require.NoError(t, err)
-		opened := store.Open(t.Context(), tenant.Tenant{ID: tenantID, Limits: tenant.DefaultLimits()}, p, false)
+		opened := store.Open(t.Context(), tenant.Tenant{ID: tenantID, Limits: tenant.DefaultLimits()}, p, OpenOptions{})
 		store.publishLocked(opened.window, &sliceSet{leaves: []slice{newSlice(queryresult.Slice{Partial: queryresult.Partial{make([]byte, windowBytes)}})}})
 		require.LessOrEqual(t, store.GetSize(), int64(capacity))
 		return opened
