@@ -49,6 +49,10 @@ the swap. A crash loses up to 10 s of one worker's cost, which errs in the tenan
 The figures are in [the manual](../docs/usage.md#size-and-speed). The listing of all tenants over 400 days is the slowest by far, at 2 million source rows a second against 5 million for
 one month: each page of 16 MiB starts with a read of all 400 objects. Larger pages or monthly summaries would help. Invoices read one month, so neither was built.
 
+The reference workload (`zorvane bench --rate 800000 --dashboards 100 --duration 20s`, 32 cores) ran three times each with usage and rules disabled and enabled, in turn.
+It took 4.84 CPU seconds per million events without them (4.64 to 5.87), and 4.96 with them (4.76 to 5.24). The difference of 2.5% is inside the spread, and the queue,
+whose code is the same, differed as much. So these runs neither show nor exclude a cost of a few percent. The metastore and the catalog together rose by 0.03 s.
+
 ## Suspension
 
 A suspended tenant's ingest gets 429, not 403, because agents discard a batch after a 403. It is a field of the tenant and not a limit, since a `PUT` of limits resets
