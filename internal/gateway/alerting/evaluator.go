@@ -91,7 +91,7 @@ type shard struct {
 	progress metastore.AlertProgress
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// hasRules, which Evaluator.mutex guards, is set once the shard's rules are loaded.
+	// hasRules, which Evaluator.mutex guards, is set once the shard's tenants have their rules, at least as updates.
 	hasRules bool
 }
 
@@ -223,7 +223,7 @@ func (e *Evaluator) claimShards(ctx context.Context, view *clusterview.View) err
 	for position, index := range missing {
 		claimed[index] = &shard{claim: metastore.AlertClaim{Shard: index, Revision: revision}, progress: progress[position]}
 	}
-	states, err := e.Store.ListAlertStates(ctx, func(owner tenant.Ref) bool { return claimed[getShardIndex(owner.ID)] != nil })
+	states, _, err := e.Store.ScanDocuments(ctx, metastore.AlertStateKind, func(owner tenant.Ref) bool { return claimed[getShardIndex(owner.ID)] != nil })
 	if err != nil {
 		return fmt.Errorf("load the states of %d shards: %w", len(missing), err)
 	}
@@ -233,7 +233,7 @@ func (e *Evaluator) claimShards(ctx context.Context, view *clusterview.View) err
 		owned.lifetime, owned.cancel = context.WithCancel(ctx)
 		e.shards[index] = owned
 	}
-	e.loadStatesLocked(states)
+	e.enqueueUpdatesLocked(states, documentUpdate{applyLocked: (*tenantRunner).applyStatesLocked})
 	e.mutex.Unlock()
 	e.startFollowers(ctx)
 	return nil
@@ -264,7 +264,7 @@ func (e *Evaluator) saveProgress(ctx context.Context) error {
 	e.removeTenantsLocked(func(t *tenantRunner) bool {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		return len(t.rules)+len(t.silences) == 0
+		return len(t.rules)+len(t.silences)+len(t.updates) == 0
 	})
 	for _, t := range e.tenants {
 		t.deleteEndedSilences()

@@ -43,6 +43,9 @@ type tenantRunner struct {
 	mutex    sync.Mutex // Guards the fields below, and the mutable ones of each ruleRunner.
 	rules    map[string]*ruleRunner
 	silences []Silence
+	// updates are not applied yet. While there are any, one goroutine runs applyUpdates.
+	updates        []documentUpdate
+	hasLoadedRules bool
 	// deletionSnapshot is the tenant's DeletionSnapshot as of the last view.
 	deletionSnapshot int64
 }
@@ -157,5 +160,8 @@ func (t *tenantRunner) getProgress(limit time.Time) (progress time.Time, hasRule
 			progress = getEarlierTime(progress, runner.dueAt)
 		}
 	}
-	return progress, len(t.rules) > 0
+	if len(t.updates) > 0 {
+		progress = getEarlierTime(progress, t.updates[0].pendingSince)
+	}
+	return progress, len(t.rules)+len(t.updates) > 0
 }

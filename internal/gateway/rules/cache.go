@@ -133,7 +133,7 @@ func (c *Cache) FollowView(ctx context.Context, views clusterview.ViewSource) {
 
 // prefetchRules loads the rules of the tenants of view, and returns the digests of those that the cache has. It removes all others.
 func (c *Cache) prefetchRules(ctx context.Context, view *clusterview.View) (digests map[string]bool, err error) {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group // A tenant whose rules are unreadable must not stop the loads of the others.
 	group.SetLimit(loadConcurrency)
 	isNeeded := map[string]bool{}
 	for owner := range view.Tenants() {

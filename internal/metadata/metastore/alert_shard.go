@@ -5,26 +5,21 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
-	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
 	alertClaimPrefix    = schema.RootPrefix + "alert-shards/claims/"
 	alertProgressPrefix = schema.RootPrefix + "alert-shards/progress/"
-	// stateListConcurrency bounds the tenants whose alert states are read at once.
-	stateListConcurrency = 16
 )
 
 // AlertClaim lets one gateway write the alert states of a shard's tenants, until the next claim of that shard.
@@ -104,39 +99,4 @@ func (c DocumentStore) WriteAlertStates(ctx context.Context, claim AlertClaim, o
 	}
 	return c.updateDocuments(ctx, AlertStateKind, owner, slices.Collect(maps.Keys(definitions)), options,
 		func(id string, _ *mvccpb.KeyValue) (json.RawMessage, error) { return definitions[id], nil })
-}
-
-// ListAlertStates reads the documents of AlertStateKind of the tenants that satisfy isSelected.
-func (c DocumentStore) ListAlertStates(ctx context.Context, isSelected func(tenant.Ref) bool) (map[tenant.Ref][]Document, error) {
-	response, err := c.etcd.ReadKeys(ctx, AlertStateKind.prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
-	if err != nil {
-		return nil, err
-	}
-	var owners []tenant.Ref
-	for _, stored := range response.Kvs {
-		if owner, err := parseTenantPath(AlertStateKind.prefix, path.Dir(string(stored.Key))); err == nil && isSelected(owner) {
-			owners = append(owners, owner)
-		}
-	}
-	owners = slices.Compact(owners)
-	lists := make([][]Document, len(owners))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(stateListConcurrency)
-	for index, owner := range owners {
-		group.Go(func() (err error) {
-			if lists[index], err = c.ListDocuments(ctx, AlertStateKind, owner); err != nil && apierror.From(err).Class == apierror.Corrupt {
-				c.logger.Error("skipped the alert states of a tenant", "tenant", owner.ID, "error", err) // They must not stop the other tenants' rules.
-				return nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	states := make(map[tenant.Ref][]Document, len(owners))
-	for index, owner := range owners {
-		states[owner] = lists[index]
-	}
-	return states, nil
 }

@@ -37,7 +37,10 @@ func TestClaimOfAnAlertShardFencesItsPreviousOwner(t *testing.T) {
 	require.Equal(t, []AlertClaim{lost}, fenced)
 
 	require.NoError(t, client.WriteAlertStates(ctx, AlertClaim{Shard: 3, Revision: revision}, owner.Ref(), map[string]json.RawMessage{"a": nil}))
-	states, err := client.ListAlertStates(ctx, func(tenant.Ref) bool { return true })
+	states, _, err := client.ScanDocuments(ctx, AlertStateKind, func(tenant.Ref) bool { return true })
 	require.NoError(t, err)
-	require.Equal(t, map[tenant.Ref][]Document{owner.Ref(): {{ID: "b", Definition: []byte("2")}}}, states)
+	require.Len(t, states, 1)
+	definitions, err := client.DecodeDocuments(ctx, owner.Ref(), states[owner.Ref()])
+	require.NoError(t, err)
+	require.Equal(t, map[string]json.RawMessage{"b": []byte("2")}, definitions)
 }

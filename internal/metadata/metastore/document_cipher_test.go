@@ -23,12 +23,10 @@ type fakeKeySource struct {
 	client        *Client
 	key           packmeta.DocumentKey
 	isUnavailable atomic.Bool
-	failureCount  atomic.Int32
 }
 
 func (s *fakeKeySource) ReadDocumentKey(context.Context, tenant.Ref) (packmeta.DocumentKey, bool, error) {
 	if s.isUnavailable.Load() {
-		s.failureCount.Add(1)
 		return packmeta.DocumentKey{}, false, metaapi.ErrUnavailable
 	}
 	return s.key, false, nil
@@ -106,17 +104,12 @@ func TestDocumentWithAnUnavailableKeyDoesNotCountAsDeleted(t *testing.T) {
 	require.ErrorIs(t, err, metaapi.ErrUnavailable)
 	require.ErrorIs(t, client.PutDocument(ctx, AlertKind, owner, newTitledDocument("rule", "b"), ""), metaapi.ErrUnavailable)
 
-	followCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	source.failureCount.Store(0)
-	var snapshot []DocumentChange
-	isSelected := func(tenant.Ref) bool {
-		source.isUnavailable.Store(source.failureCount.Load() < 2)
-		return true
-	}
-	client.FollowDocuments(followCtx, AlertKind, isSelected, func(changes []DocumentChange, _ bool) {
-		snapshot = changes
-		cancel()
-	})
-	require.Equal(t, []DocumentChange{{Owner: owner, Document: rule}}, snapshot)
+	snapshot, _, err := client.ScanDocuments(ctx, AlertKind, func(tenant.Ref) bool { return true })
+	require.NoError(t, err)
+	_, err = client.DecodeDocuments(ctx, owner, snapshot[owner])
+	require.ErrorIs(t, err, metaapi.ErrUnavailable)
+	source.isUnavailable.Store(false)
+	definitions, err := client.DecodeDocuments(ctx, owner, snapshot[owner])
+	require.NoError(t, err)
+	require.Equal(t, map[string]json.RawMessage{rule.ID: rule.Definition}, definitions)
 }

@@ -48,18 +48,27 @@ func TestFollowDocumentsReportsTheSnapshotAndChangesOfSelectedTenants(t *testing
 	}
 	putDocuments("first")
 	type call struct {
-		changes    []DocumentChange
+		changes    map[tenant.Ref]EncodedDocuments
 		isSnapshot bool
 	}
 	calls := make(chan call, 8)
 	followCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go client.FollowDocuments(followCtx, AlertKind, func(owner tenant.Ref) bool { return owner == selected.Ref() },
-		func(changes []DocumentChange, isSnapshot bool) { calls <- call{changes, isSnapshot} })
-	require.Equal(t, call{[]DocumentChange{{selected.Ref(), newDashboard("first", 1)}}, true}, <-calls)
+		func(changes map[tenant.Ref]EncodedDocuments, isSnapshot bool) { calls <- call{changes, isSnapshot} })
+	requireCall := func(expected Document, isSnapshot bool) {
+		t.Helper()
+		actual := <-calls
+		require.Len(t, actual.changes, 1)
+		definitions, err := client.DecodeDocuments(ctx, selected.Ref(), actual.changes[selected.Ref()])
+		require.NoError(t, err)
+		require.Equal(t, map[string]json.RawMessage{expected.ID: expected.Definition}, definitions)
+		require.Equal(t, isSnapshot, actual.isSnapshot)
+	}
+	requireCall(newDashboard("first", 1), true)
 
 	putDocuments("second")
-	require.Equal(t, call{[]DocumentChange{{selected.Ref(), newDashboard("second", 1)}}, false}, <-calls)
+	requireCall(newDashboard("second", 1), false)
 	require.NoError(t, client.UpdateDocument(ctx, AlertKind, selected.Ref(), "first", func(json.RawMessage) (json.RawMessage, error) { return nil, nil }))
-	require.Equal(t, call{[]DocumentChange{{selected.Ref(), Document{ID: "first"}}}, false}, <-calls)
+	requireCall(Document{ID: "first"}, false)
 }

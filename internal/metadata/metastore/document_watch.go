@@ -2,11 +2,10 @@ package metastore
 
 import (
 	"context"
+	"encoding/json"
 	"path"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
@@ -15,22 +14,59 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// keyLoadConcurrency bounds the tenants whose keys are loaded at once.
-const keyLoadConcurrency = 16
+// EncodedDocuments has the stored values of some of one tenant's documents, by ID. That of a deleted document is nil. The reads that
+// span tenants return this form, so that one tenant's unavailable key delays only its own [DocumentStore.DecodeDocuments].
+type EncodedDocuments map[string]*mvccpb.KeyValue
 
-// DocumentChange is a document of any tenant. Its definition is nil if it was deleted.
-type DocumentChange struct {
-	Owner tenant.Ref
-	Document
+// documentCollector groups the documents of one kind by their owners, and omits those whose owners do not satisfy isSelected.
+type documentCollector struct {
+	DocumentStore
+	kind       DocumentKind
+	isSelected func(tenant.Ref) bool
+	documents  map[tenant.Ref]EncodedDocuments
+}
+
+func (c DocumentStore) newDocumentCollector(kind DocumentKind, isSelected func(tenant.Ref) bool) documentCollector {
+	return documentCollector{DocumentStore: c, kind: kind, isSelected: isSelected, documents: map[tenant.Ref]EncodedDocuments{}}
+}
+
+func (c documentCollector) addDocument(stored *mvccpb.KeyValue, isDeleted bool) {
+	owner, err := parseTenantPath(c.kind.prefix, path.Dir(string(stored.Key)))
+	if err != nil {
+		c.logger.Error("skipped a document", "error", schema.NewDecodeError(stored, err))
+		return
+	} else if !c.isSelected(owner) {
+		return
+	}
+	if c.documents[owner] == nil {
+		c.documents[owner] = EncodedDocuments{}
+	}
+	id := path.Base(string(stored.Key))
+	if isDeleted {
+		stored = nil
+	}
+	c.documents[owner][id] = stored
+}
+
+// ScanDocuments reads the documents of one kind whose owners satisfy isSelected, all at one revision.
+func (c DocumentStore) ScanDocuments(ctx context.Context, kind DocumentKind, isSelected func(tenant.Ref) bool) (_ map[tenant.Ref]EncodedDocuments, revision int64, err error) {
+	collector := c.newDocumentCollector(kind, isSelected)
+	revision, err = c.etcd.ScanPrefix(ctx, kind.prefix, func(page []*mvccpb.KeyValue) error {
+		for _, stored := range page {
+			collector.addDocument(stored, false)
+		}
+		return nil
+	})
+	return collector.documents, revision, err
 }
 
 // FollowDocuments calls apply with the documents of one kind whose owners satisfy isSelected, and then with each change of them, until ctx
 // ends. If isSnapshot is true, changes has all such documents, and replaces everything that apply has received. That is so in the
 // first call, which needs a quorum, and after the history was lost. The calls are sequential.
-func (c DocumentStore) FollowDocuments(ctx context.Context, kind DocumentKind, isSelected func(tenant.Ref) bool, apply func(changes []DocumentChange, isSnapshot bool)) {
+func (c DocumentStore) FollowDocuments(ctx context.Context, kind DocumentKind, isSelected func(tenant.Ref) bool, apply func(changes map[tenant.Ref]EncodedDocuments, isSnapshot bool)) {
 	var delay retry.Backoff
 	for {
-		err := c.followDocuments(ctx, kind, isSelected, func(changes []DocumentChange, isSnapshot bool) {
+		err := c.followDocuments(ctx, kind, isSelected, func(changes map[tenant.Ref]EncodedDocuments, isSnapshot bool) {
 			delay = retry.Backoff{}
 			apply(changes, isSnapshot)
 		})
@@ -41,22 +77,8 @@ func (c DocumentStore) FollowDocuments(ctx context.Context, kind DocumentKind, i
 	}
 }
 
-func (c DocumentStore) followDocuments(ctx context.Context, kind DocumentKind, isSelected func(tenant.Ref) bool, apply func([]DocumentChange, bool)) error {
-	var pending []pendingChange
-	addChange := func(stored *mvccpb.KeyValue, isDeleted bool) {
-		owner, err := parseTenantPath(kind.prefix, path.Dir(string(stored.Key)))
-		if err != nil {
-			c.logger.Error("skipped a document", "error", schema.NewDecodeError(stored, err))
-		} else if isSelected(owner) {
-			pending = append(pending, pendingChange{owner, stored, isDeleted})
-		}
-	}
-	revision, err := c.etcd.ScanPrefix(ctx, kind.prefix, func(page []*mvccpb.KeyValue) error {
-		for _, stored := range page {
-			addChange(stored, false)
-		}
-		return nil
-	})
+func (c DocumentStore) followDocuments(ctx context.Context, kind DocumentKind, isSelected func(tenant.Ref) bool, apply func(map[tenant.Ref]EncodedDocuments, bool)) error {
+	snapshot, revision, err := c.ScanDocuments(ctx, kind, isSelected)
 	if err != nil {
 		return err
 	}
@@ -64,65 +86,34 @@ func (c DocumentStore) followDocuments(ctx context.Context, kind DocumentKind, i
 	if err != nil {
 		return err
 	}
-	changes, err := c.decodeChanges(ctx, pending)
-	if err != nil {
-		return err
-	}
-	apply(slices.DeleteFunc(changes, func(change DocumentChange) bool { return change.Definition == nil }), true)
+	apply(snapshot, true)
 	return c.etcd.WatchPrefix(ctx, kind.prefix, revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
-		pending = nil
+		collector := c.newDocumentCollector(kind, isSelected)
 		for _, event := range events {
-			addChange(event.Kv, event.Type == mvccpb.DELETE)
+			collector.addDocument(event.Kv, event.Type == mvccpb.DELETE)
 		}
-		changes, err := c.decodeChanges(ctx, pending)
-		if len(changes) > 0 {
-			apply(changes, false)
+		if len(collector.documents) > 0 {
+			apply(collector.documents, false)
 		}
-		return err
+		return nil
 	})
 }
 
-// pendingChange is a DocumentChange before it is decoded.
-type pendingChange struct {
-	owner     tenant.Ref
-	stored    *mvccpb.KeyValue
-	isDeleted bool
-}
-
-// decodeChanges keeps the order of each tenant's changes. It fails if a key is unavailable, because an omitted document would count as deleted.
-func (c DocumentStore) decodeChanges(ctx context.Context, pending []pendingChange) ([]DocumentChange, error) {
-	indexesByOwner := map[tenant.Ref][]int{}
-	for index, change := range pending {
-		indexesByOwner[change.owner] = append(indexesByOwner[change.owner], index)
+// DecodeDocuments returns the definitions of owner's documents by ID. That of a deleted or erased one is nil, and a corrupt one is omitted.
+// It fails if the key is unavailable, because an omitted document would count as deleted.
+func (c DocumentStore) DecodeDocuments(ctx context.Context, owner tenant.Ref, encoded EncodedDocuments) (map[string]json.RawMessage, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
+	defer cancel()
+	codec, definitions := c.newDocumentCipher(owner), make(map[string]json.RawMessage, len(encoded))
+	for id, stored := range encoded {
+		switch document, err := codec.decode(ctx, stored); {
+		case err == nil:
+			definitions[id] = document.Definition
+		case apierror.From(err).Class == apierror.Corrupt:
+			c.logger.Error("skipped a document", "error", err)
+		default:
+			return nil, err
+		}
 	}
-	changes := make([]DocumentChange, len(pending))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(keyLoadConcurrency)
-	for owner, indexes := range indexesByOwner {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, etcdclient.CallTimeout)
-			defer cancel()
-			codec := c.newDocumentCipher(owner)
-			for _, index := range indexes {
-				var err error
-				document := Document{ID: path.Base(string(pending[index].stored.Key))}
-				if !pending[index].isDeleted {
-					document, err = codec.decode(ctx, pending[index].stored)
-				}
-				switch {
-				case err == nil:
-					changes[index] = DocumentChange{Owner: owner, Document: document}
-				case apierror.From(err).Class == apierror.Corrupt: // One tenant's corrupt document must not stop those of the others.
-					c.logger.Error("skipped a document", "error", err)
-				default:
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(changes, func(change DocumentChange) bool { return change.Owner.IsZero() }), nil
+	return definitions, nil
 }
