@@ -50,16 +50,22 @@ func (r *redaction) redactBatch(events *batch.Batch) *batch.Batch {
 	redactedNumbers, newNames := map[string][]textValue{}, map[string]string{}
 	for index := range events.Columns {
 		column := &events.Columns[index]
-		if nested, isPrefix := strings.CutPrefix(column.Name, r.Field); r.Field == "" {
+		redact := r.redactText
+		if column.Kind == batch.KindArray {
+			redact = r.redactArray
+		}
+		if r.Field == "" {
 			if name := r.redactText(column.Name); name != column.Name && slices.ContainsFunc(column.Rows, r.isRowSelected) {
 				newNames[column.Name] = name
 				setColumn(index, *column)
 			}
-		} else if !isPrefix || nested != "" && nested[0] != '.' {
+		} else if memberPath, isNested := cutParentName(r.Field, column.Name); isNested && column.Kind == batch.KindArray {
+			redact = func(text string) string { return r.redactMembers(text, memberPath) }
+		} else if !isWithinField(column.Name, r.Field) {
 			continue
 		}
 		if column.Kind.HasDictionary() {
-			if redacted := r.redactTextColumn(column); redacted != nil {
+			if redacted := r.redactTextColumn(column, redact); redacted != nil {
 				setColumn(index, *redacted)
 			}
 		} else if rest, texts := r.redactNumberColumn(column); texts != nil {
@@ -75,6 +81,20 @@ func (r *redaction) redactBatch(events *batch.Batch) *batch.Batch {
 	return &batch.Batch{RowCount: events.RowCount, Times: events.Times, Columns: columns}
 }
 
+// cutParentName returns the part of name after parent and a dot.
+func cutParentName(name, parent string) (rest string, isNested bool) {
+	if rest, isNested = strings.CutPrefix(name, parent); !isNested {
+		return "", false
+	}
+	return strings.CutPrefix(rest, ".")
+}
+
+// isWithinField reports whether name is field, or is nested in it.
+func isWithinField(name, field string) bool {
+	_, isNested := cutParentName(name, field)
+	return isNested || name == field
+}
+
 func (r *redaction) redactText(text string) string {
 	redacted, isValid := r.replacer.ReplaceMatches(r.meter, text)
 	if redacted != text {
@@ -86,11 +106,8 @@ func (r *redaction) redactText(text string) string {
 }
 
 // redactTextColumn returns nil if no value changes. It redacts each distinct value once.
-func (r *redaction) redactTextColumn(column *batch.Column) *batch.Column {
-	data, redact := value.ViewString(column.Dictionary.Data), r.redactText
-	if column.Kind == batch.KindArray {
-		redact = r.redactArray
-	}
+func (r *redaction) redactTextColumn(column *batch.Column, redact func(string) string) *batch.Column {
+	data := value.ViewString(column.Dictionary.Data)
 	if r.meter.Charge(len(data) / 16); !r.replacer.MayMatchWithin(data) && (column.Kind == batch.KindString || !strings.Contains(data, `\`)) {
 		return nil
 	}
@@ -151,6 +168,32 @@ func (r *redaction) redactArray(text string) string {
 	if copiedSize == 0 {
 		return text
 	}
+	return output.String() + text[copiedSize:]
+}
+
+// redactMembers is redactArray for only the values at memberPath in the JSON text of an array. Arrays add nothing to a value's path.
+func (r *redaction) redactMembers(text, memberPath string) string {
+	var output strings.Builder
+	copiedSize := 0
+	var visitValue func(parent gjson.Result, path string)
+	visitValue = func(parent gjson.Result, path string) {
+		if parent.Type != gjson.JSON {
+			return
+		}
+		r.meter.Charge(20 + len(parent.Raw))
+		for name, child := range parent.ForEach {
+			if parent.IsArray() {
+				visitValue(child, path)
+			} else if rest, isNested := cutParentName(path, name.Str); isNested {
+				visitValue(child, rest)
+			} else if isWithinField(name.Str, path) {
+				output.WriteString(text[copiedSize:child.Index])
+				output.WriteString(r.redactArray(child.Raw))
+				copiedSize = child.Index + len(child.Raw)
+			}
+		}
+	}
+	visitValue(gjson.Parse(text), memberPath)
 	return output.String() + text[copiedSize:]
 }
 

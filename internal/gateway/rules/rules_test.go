@@ -77,6 +77,14 @@ func TestRulesApplyOnlyToWhatTheySelect(t *testing.T) {
 		api.Rule{Action: api.RuleDrop, Search: "noise"})
 }
 
+func TestRedactionOfAFieldReachesTheMembersOfArrays(t *testing.T) {
+	password := api.Rule{Action: api.RuleRedact, Field: "a.user.password", Pattern: `(?s).+`, Replacement: new("x")}
+	requireResult(t, `{"a":[{"user":{"name":"n","password":"p"}},[{"user":[{"pass\u0077ord":7}]}],"password",{"user.password":["p"],"password":"kept"}]}`,
+		`{"a":[{"user":{"name":"n","password":"x"}},[{"user":[{"pass\u0077ord":"x"}]}],"password",{"user.password":["x"],"password":"kept"}]}`, password)
+	requireResult(t, `{"a":{"user":[{"password.old":"p","passwords":"kept"}]},"b":[{"user":{"password":"kept"}}]} {"a":"kept"} {"a":1}`,
+		`{"a":{"user":[{"password.old":"x","passwords":"kept"}]},"b":[{"user":{"password":"kept"}}]} {"a":"kept"} {"a":1}`, password)
+}
+
 func TestDropIgnoresTheEscapesOfAnArray(t *testing.T) {
 	const others = `{"n":2,"a":[{"k":"v"}]} {"n":3,"a":[1]}`
 	requireResult(t, `{"n":1,"a":[{"k":"\u0076"}]}`+others, others, api.Rule{Action: api.RuleDrop, Search: "n:1 a.k:v"})
