@@ -187,6 +187,14 @@ func TestKeysAreLimitedToTheirTablesOnEveryRoute(t *testing.T) {
 	limited.requireStatus(403, "PUT /v1/dashboards/private", publicDashboard)
 	limited.requireStatus(403, "GET /v1/dashboards/private", "")
 	limited.requireStatus(403, "DELETE /v1/dashboards/private", "")
+	for statement, expectedStatus := range map[string]int{
+		"SELECT 1 FROM undeclared": 403, // A 200 would show which tables exist.
+		"WITH Items AS (SELECT * FROM spans) SELECT (SELECT 1 FROM items)":    200,
+		"WITH items AS (SELECT * FROM items) SELECT 1 FROM items":             403,
+		"SELECT 1 FROM (WITH items AS (SELECT 1) SELECT 1 FROM items), items": 403,
+	} {
+		limited.requireStatus(expectedStatus, "PUT /v1/searches/saved", fmt.Sprintf(`{"title": "Saved", "sql": %q}`, statement))
+	}
 
 	limited.waitForRows("SELECT count(*) FROM spans", "[[1]]")
 	for _, path := range []string{"tables", "usage", "usage/history", "queries", "dashboards"} {

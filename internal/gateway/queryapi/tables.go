@@ -30,7 +30,7 @@ func findQueriedTable(caller auth.Caller, name string) (tenant.Table, error) {
 	return table, err
 }
 
-// checkStatementTables fails with 403 if a saved statement names a table of the tenant that the caller may not use. It protects the
+// checkStatementTables fails with 403 if a saved statement names a table that the caller may not use, whether or not it exists. It protects the
 // statement's text. The coordinator protects the events.
 func checkStatementTables(caller auth.Caller, statement string) error {
 	if len(caller.AllowedTables) == 0 {
@@ -41,10 +41,7 @@ func checkStatementTables(caller auth.Caller, statement string) error {
 		return apierror.New(apierror.Forbidden, queryclient.CodeTableForbidden, "the API key is limited to some tables, and those of an invalid statement are not known")
 	}
 	for _, name := range names {
-		if _, err := caller.Tenant.FindTable(name.Name); err != nil {
-			continue // It may be an item of WITH.
-		}
-		if _, err := caller.FindTable(name.Name); err != nil {
+		if _, err := caller.FindTable(name.Name); err != nil && !name.IsCommonTable {
 			return err
 		}
 	}

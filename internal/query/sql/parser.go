@@ -23,6 +23,8 @@ type parser struct {
 	// statement is the innermost one that is being parsed.
 	statement  *Statement
 	tableNames []TableName
+	// commonTableCounts has the number of items of WITH in scope, by name in lowercase.
+	commonTableCounts map[string]int
 	// knownTableNames is tableNames of an earlier pass over the same text. needsTableNames is set if a field's meaning depends on it.
 	knownTableNames []TableName
 	needsTableNames bool

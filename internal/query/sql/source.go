@@ -144,6 +144,7 @@ func (p *parser) parseQuery() *Statement {
 	}
 	p.statement, query.With = query, commonTables
 	p.parseOrderAndLimit(query)
+	p.countCommonTables(-1, commonTables...)
 	return query
 }
 
@@ -173,6 +174,7 @@ func (p *parser) parseWith() (tables []CommonTable) {
 		p.accept("materialized")
 		source.Queries = []*Statement{p.parseSubquery()}
 		tables = append(tables, CommonTable{name, source})
+		p.countCommonTables(1, tables[len(tables)-1])
 	})
 	return tables
 }

@@ -7,8 +7,9 @@ import (
 
 // TableName is a name in a FROM clause, in lowercase. It names a table or an item of WITH.
 type TableName struct {
-	Name   string
-	Offset int
+	Name          string
+	Offset        int
+	IsCommonTable bool
 }
 
 // ListTableNames returns the names in all FROM clauses of a statement, in the order of the text. It needs no parameter values.
@@ -35,5 +36,16 @@ func (p *parser) parseTableName(source *Source) {
 		_ = p.skipSchema("public") || p.skipSchema("pg_catalog")
 		source.Table = p.parseName("a table name")
 	}
-	p.tableNames = append(p.tableNames, TableName{Name: strings.ToLower(source.Table), Offset: source.Offset})
+	name := strings.ToLower(source.Table)
+	p.tableNames = append(p.tableNames, TableName{Name: name, Offset: source.Offset, IsCommonTable: p.commonTableCounts[name] > 0})
+}
+
+// countCommonTables adds delta to the count of each of tables: 1 when it enters the scope, and -1 when it leaves.
+func (p *parser) countCommonTables(delta int, tables ...CommonTable) {
+	for _, table := range tables {
+		if p.commonTableCounts == nil {
+			p.commonTableCounts = map[string]int{}
+		}
+		p.commonTableCounts[strings.ToLower(table.Name)] += delta
+	}
 }
