@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/alerting/notify/notifytest"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // alertWindow is both the range and the interval of the rules, so that each event is in one window, and a skipped window loses a firing.
@@ -180,4 +182,66 @@ func TestAlertsOfAGatewayThatReachesNoQueryWorker(t *testing.T) {
 		return nil
 	})
 	require.Positive(t, h.readMetric("zorvane_alert_notifications_total", "gateway-0"))
+}
+
+// putErrorRule saves a rule whose query fails in a window that has a status that is not a number. It returns the client of a new tenant.
+func (h *harness) putErrorRule(limits map[string]any, receiver *notifytest.Receiver) *client.Client {
+	owner := h.Admin.WithToken(h.CreateTenant("alerted", limits))
+	_, err := owner.PutAlert(h.t.Context(), api.AlertRule{
+		ID: "errors", Title: "Errors", SQL: "SELECT status FROM logs WHERE CAST(status AS INTEGER) >= 500", Range: tenant.Duration(alertWindow), Every: tenant.Duration(alertWindow),
+		AlertDestination: api.AlertDestination{Webhook: receiver.URL},
+	})
+	require.NoError(h.t, err)
+	return owner
+}
+
+func (h *harness) ingestStatus(owner *client.Client, eventTime time.Time, status string) {
+	_, err := owner.Ingest(h.t.Context(), client.IngestRequest{Table: tenant.Logs, Body: fmt.Appendf(nil, `{"_time": %q, "status": %q}`, eventTime.Format(time.RFC3339Nano), status)})
+	require.NoError(h.t, err)
+}
+
+// waitForEvaluation waits until the rule of putErrorRule has evaluated the window that ends at end, or a later one.
+func (h *harness) waitForEvaluation(owner *client.Client, end time.Time) {
+	h.t.Helper()
+	h.waitUntil("the rule has caught up", func(ctx context.Context) error {
+		alert, err := owner.GetAlert(ctx, "errors")
+		if err == nil && alert.EvaluatedThrough.Before(end) {
+			return fmt.Errorf("the rule is %+v", alert)
+		}
+		return err
+	})
+}
+
+func TestFailedWindowDoesNotSkipTheOtherWindowsOfAnOutage(t *testing.T) {
+	h := startHarness(t, options{})
+	owner := h.putErrorRule(nil, notifytest.Start(t))
+	h.waitForEvaluation(owner, time.Now().Add(-alertWindow))
+	resumeWriters := h.pauseNodes(h.listNames("writer")...)
+	firstEnd := time.Now().Add(2 * time.Second).Truncate(alertWindow).Add(alertWindow)
+	h.ingestStatus(owner, firstEnd.Add(-time.Second), "unknown")
+	h.ingestStatus(owner, firstEnd.Add(time.Second), "503")
+	time.Sleep(time.Until(firstEnd.Add(alertWindow))) // The second window becomes due in the outage.
+	resumeWriters()
+	h.waitForEvaluation(owner, firstEnd.Add(alertWindow))
+	history, err := owner.GetAlertHistory(t.Context(), "errors")
+	require.NoError(t, err)
+	require.Len(t, history.Instances, 1)
+}
+
+// A read waits for a frozen object store for longer than a short query_timeout. The rule cannot tell that from a query that is too heavy.
+func TestKnownBugFrozenObjectStoreSkipsAWindowWithAShortQueryTimeout(t *testing.T) {
+	h := startHarness(t, options{})
+	owner := h.putErrorRule(map[string]any{"query_timeout": "3s"}, notifytest.Start(t))
+	firstEnd := time.Now().Add(5 * time.Second).Truncate(alertWindow).Add(alertWindow)
+	h.ingestStatus(owner, firstEnd.Add(-time.Second), "503")
+	require.NoError(t, owner.CallJSON(t.Context(), http.MethodPost, "/v1/query", map[string]any{"sql": "SELECT 1", "wait_for_ingest": true}, nil))
+	if !knownbugs.IsControl() {
+		resumeStores := h.pauseNodes(h.listNames("object-store")...)
+		time.Sleep(time.Until(firstEnd.Add(5 * time.Second)))
+		resumeStores()
+	}
+	h.waitForEvaluation(owner, firstEnd)
+	history, err := owner.GetAlertHistory(t.Context(), "errors")
+	require.NoError(t, err)
+	knownbugs.ReportResult(t, len(history.Instances) == 0, "the rule has fired %d times: expected once", len(history.Instances))
 }

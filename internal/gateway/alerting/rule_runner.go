@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 const (
@@ -155,14 +156,14 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 		if !retry.Sleep(ctx, time.Until(instant)) {
 			return
 		}
-		var isRejected, hasSkipped bool
+		var hasTimedOut, hasSkipped bool
 		if !r.retryUntilDone(ctx, func() (err error) {
-			isRejected, err = r.evaluateWindow(ctx, rule, end, instant)
+			hasTimedOut, err = r.evaluateWindow(ctx, rule, end, instant)
 			return err
 		}) {
 			return
 		}
-		if isRejected { // A query that times out would keep the rule behind.
+		if hasTimedOut { // A query that times out would keep the rule behind.
 			end = s.findLastDueEnd(clock.Now())
 		}
 		if end, hasSkipped = s.findNextEnd(end, clock.Now()); hasSkipped {
@@ -171,8 +172,8 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 	}
 }
 
-// evaluateWindow makes one attempt at a window. It returns an error if the attempt should be repeated, and isRejected if the query itself fails.
-func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instant time.Time) (isRejected bool, _ error) {
+// evaluateWindow makes one attempt at a window. It returns an error if the attempt should be repeated, and hasTimedOut if the query exceeds query_timeout.
+func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instant time.Time) (hasTimedOut bool, _ error) {
 	metrics := r.tenant.metrics
 	current, err := r.tenant.evaluateWindow(ctx, rule, end, instant)
 	if ctx.Err() != nil {
@@ -181,7 +182,7 @@ func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instan
 	if err != nil && !isTemporary(err) {
 		metrics.evaluations.WithLabelValues("error").Inc()
 		r.recordOutcome(ctx, func() { r.err = err })
-		return true, r.updateState(func(*State, int64) {})
+		return apierror.HasCode(err, queryclient.CodeTimeout), r.updateState(func(*State, int64) {})
 	}
 	var truncatedCount int
 	if err == nil {

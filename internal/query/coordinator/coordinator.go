@@ -36,7 +36,6 @@ import (
 // Stable codes of the errors that a coordinator reports.
 const (
 	CodeConcurrencyLimit = "query_concurrency_limit"
-	CodeTimeout          = "query_timeout"
 	CodeTailExpired      = "tail_position_expired"
 )
 
@@ -130,7 +129,7 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 	defer cancel()
 	response, err = c.runQuery(queryCtx, request, state, progress)
 	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
-		return nil, apierror.New(apierror.Invalid, CodeTimeout, "the query ran longer than its time limit of %v (query_timeout): narrow the time range", timeout)
+		return nil, apierror.New(apierror.Invalid, queryclient.CodeTimeout, "the query ran longer than its time limit of %v (query_timeout): narrow the time range", timeout)
 	}
 	return response, err
 }

@@ -74,7 +74,7 @@ func TestTimeLimit(t *testing.T) {
 		request := newRequest(sumSQL)
 		request.Tenant.Limits.QueryTimeout = tenant.Duration(3 * time.Second)
 		_, err := coordinatortest.NewCluster(storage, 3, defaultConfig).Query(t.Context(), request)
-		requireErrorCode(t, err, apierror.Invalid, coordinator.CodeTimeout)
+		requireErrorCode(t, err, apierror.Invalid, queryclient.CodeTimeout)
 	})
 }
 

@@ -77,3 +77,6 @@ var ListRunning = rpc.Procedure[RunningRequest, api.RunningQueryList]("query-wor
 
 // CodeMemoryLimit is the code of a query that exceeded its memory limit.
 const CodeMemoryLimit = "query_memory_limit"
+
+// CodeTimeout is the code of a query that exceeded its tenant's query_timeout.
+const CodeTimeout = "query_timeout"
