@@ -245,3 +245,23 @@ func TestKnownBugFrozenObjectStoreSkipsAWindowWithAShortQueryTimeout(t *testing.
 	require.NoError(t, err)
 	knownbugs.ReportResult(t, len(history.Instances) == 0, "the rule has fired %d times: expected once", len(history.Instances))
 }
+
+func TestAlertsIgnoreTheWrongClockOfAGateway(t *testing.T) {
+	h := startHarness(t, options{})
+	ctx, stopEvents := context.WithCancel(t.Context())
+	defer stopEvents()
+	var senders sync.WaitGroup
+	tenants := make([]*alertedTenant, 6)
+	for index := range tenants {
+		tenants[index] = h.createAlertedTenant(fmt.Sprint("alerted-", index))
+		senders.Go(func() { tenants[index].sendEvents(ctx) })
+	}
+	h.setFailpoint("clock/skew", "1h", "gateway-0")
+	h.setFailpoint("clock/skew", "-1h", "gateway-1")
+	time.Sleep(2 * alertWindow) // A whole window has events, and is scheduled under the skew.
+	stopEvents()
+	senders.Wait()
+	for _, a := range tenants {
+		h.waitUntil("the notifications match the events", func(context.Context) error { return a.checkNotifications() })
+	}
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -23,7 +22,7 @@ const (
 // RunTest evaluates rule over the past windows that end within timeRange. It stores and sends nothing.
 // The whole run has the tenant's query_timeout. reserveMemory gets the size of the instances so far.
 func (e *Evaluator) RunTest(ctx context.Context, owner *tenant.Tenant, rule *Rule, timeRange api.TimeRange, reserveMemory func(byteCount int) error) (*api.AlertTestResult, error) {
-	s, now := rule.getSchedule(owner.ID), clock.Now()
+	s, now := rule.getSchedule(owner.ID), e.GetTime()
 	last := getEarlierTime(s.findLastEnd(*cmp.Or(timeRange.End, &now)), s.findLastDueEnd(now))
 	start := *cmp.Or(timeRange.Start, new(last.Add(-max(defaultTestRange, s.every))))
 	if start.After(last) {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -166,7 +165,7 @@ func (r *ruleRunner) runDeliveries() {
 
 // planDeliveries is planNotifications, and also sets undeliveredCount. It takes a turn at the CPU, since it compares each instance with each silence.
 func (r *ruleRunner) planDeliveries(state *State, silences []Silence, resends bool) []notification {
-	t, now, undeliveredCount := r.tenant, clock.Now(), 0
+	t, now, undeliveredCount := r.tenant, r.tenant.GetTime(), 0
 	slot, err := t.cpuSlots.NewJob(t.ref.ID, tenant.DefaultWeight).Acquire(t.lifetime)
 	if err != nil {
 		return nil
@@ -232,7 +231,7 @@ func (r *ruleRunner) sendRequest(to notifier, steps []notification) error {
 		alerts[index] = r.buildAlert(to, step)
 	}
 	if to.Alertmanager != "" {
-		err = t.sender.SendToAlertmanager(t.lifetime, to.Alertmanager, alerts, clock.Now())
+		err = t.sender.SendToAlertmanager(t.lifetime, to.Alertmanager, alerts, r.tenant.GetTime())
 	} else {
 		err = t.sender.SendToWebhook(t.lifetime, to.Webhook, to.ExternalURL, alerts[0])
 	}

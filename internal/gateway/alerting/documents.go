@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -49,7 +48,7 @@ func (e *Evaluator) enqueueUpdatesLocked(changes map[tenant.Ref]metastore.Encode
 	}
 	for t := range recipients {
 		t.mutex.Lock()
-		if update.documents, update.pendingSince = changes[t.ref], clock.Now().Add(-lateAfter); !t.hasLoadedRules {
+		if update.documents, update.pendingSince = changes[t.ref], e.GetTime().Add(-lateAfter); !t.hasLoadedRules {
 			update.pendingSince = t.shard.getResumeTime(t.ref.ID)
 		}
 		if t.updates = append(t.updates, update); len(t.updates) == 1 {

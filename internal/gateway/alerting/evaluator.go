@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -24,7 +25,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -72,6 +72,8 @@ type Evaluator struct {
 	// cpuSlots bounds the compilation of statements and the decoding of results.
 	cpuSlots *fairqueue.Scheduler
 	tasks    sync.WaitGroup
+	// startTime is the value of GetTime at an uptime of zero. It is nil until syncClock has succeeded.
+	startTime atomic.Pointer[time.Time]
 
 	// Only Run uses these.
 	stopFollowers func()
@@ -145,6 +147,7 @@ func (e *Evaluator) Run(ctx context.Context) {
 	defer e.sender.Close()
 	defer e.tasks.Wait()
 	defer func() { e.stopFollowers() }()
+	e.tasks.Go(func() { e.keepClockSynced(ctx) })
 	ticker := time.NewTicker(reconcileInterval)
 	defer ticker.Stop()
 	for savedAt := time.Now(); ctx.Err() == nil; {
@@ -215,6 +218,9 @@ func (e *Evaluator) claimShards(ctx context.Context, view *clusterview.View) err
 	if len(missing) == 0 {
 		return nil
 	}
+	if e.startTime.Load() == nil {
+		e.syncClock(ctx)
+	}
 	revision, progress, err := e.Store.ClaimAlertShards(ctx, e.node.Name, missing)
 	if err != nil {
 		return fmt.Errorf("claim %d shards: %w", len(missing), err)
@@ -258,7 +264,7 @@ func (e *Evaluator) applyTenants(view *clusterview.View) {
 // saveProgress stores the progress of the shards that have rules, which also detects the fenced ones. It removes idle tenants and ended silences.
 func (e *Evaluator) saveProgress(ctx context.Context) error {
 	// Most tenants' evaluations are done by then, and need no entry of their own.
-	now := clock.Now().Add(-lateAfter).UTC().Truncate(time.Second)
+	now := e.GetTime().Add(-lateAfter).UTC().Truncate(time.Second)
 	progress := map[metastore.AlertClaim]metastore.AlertProgress{}
 	e.mutex.Lock()
 	e.removeTenantsLocked(func(t *tenantRunner) bool {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 )
 
 type metrics struct {
@@ -56,7 +55,7 @@ func (c ruleCollector) Collect(samples chan<- prometheus.Metric) {
 		t.mutex.Lock()
 		for _, runner := range t.rules {
 			if runner.rule != nil {
-				counts[runner.getStatusLocked(clock.Now()).State]++
+				counts[runner.getStatusLocked(runner.tenant.GetTime()).State]++
 			}
 		}
 		t.mutex.Unlock()

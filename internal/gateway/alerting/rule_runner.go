@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
@@ -144,15 +143,15 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 		return
 	}
 	s := rule.getSchedule(r.tenant.ref.ID)
-	end := getEarlierTime(getLatestTime(s.findLastDueEnd(resumeAt), s.findLastEnd(changedAt)), s.findLastDueEnd(clock.Now()))
-	if next, hasSkipped := s.findNextEnd(end, clock.Now()); hasSkipped {
+	end := getEarlierTime(getLatestTime(s.findLastDueEnd(resumeAt), s.findLastEnd(changedAt)), s.findLastDueEnd(r.tenant.GetTime()))
+	if next, hasSkipped := s.findNextEnd(end, r.tenant.GetTime()); hasSkipped {
 		end = next
 		r.tenant.metrics.skips.Inc()
 	}
 	for {
 		dueAt := end.Add(s.delay)
 		r.recordOutcome(ctx, func() { r.dueAt = dueAt })
-		instant := time.Now().Add(dueAt.Add(acknowledgementMargin).Sub(clock.Now()))
+		instant := time.Now().Add(dueAt.Add(acknowledgementMargin).Sub(r.tenant.GetTime()))
 		if !retry.Sleep(ctx, time.Until(instant)) {
 			return
 		}
@@ -164,9 +163,9 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 			return
 		}
 		if hasTimedOut { // A query that times out would keep the rule behind.
-			end = s.findLastDueEnd(clock.Now())
+			end = s.findLastDueEnd(r.tenant.GetTime())
 		}
-		if end, hasSkipped = s.findNextEnd(end, clock.Now()); hasSkipped {
+		if end, hasSkipped = s.findNextEnd(end, r.tenant.GetTime()); hasSkipped {
 			r.tenant.metrics.skips.Inc()
 		}
 	}
@@ -216,7 +215,7 @@ func (r *ruleRunner) updateState(change func(s *State, deletionSnapshot int64)) 
 	t.mutex.Unlock()
 	next := previous.clone()
 	change(&next, deletionSnapshot)
-	next.settleHistory(deletionSnapshot, clock.Now().Add(-maxFinalDeliveryTime))
+	next.settleHistory(deletionSnapshot, r.tenant.GetTime().Add(-maxFinalDeliveryTime))
 	if r.isUnsaved || !next.isStoredAs(&previous) {
 		droppedCount := next.trim()
 		err := t.states.writeState(r.id, next.encode())
@@ -237,9 +236,9 @@ func (r *ruleRunner) retire(ctx context.Context) bool {
 	for isDeleted := false; !isDeleted; {
 		if !r.retryUntilDone(ctx, func() error {
 			return r.updateState(func(s *State, _ int64) {
-				s.resolveAll(clock.Now())
+				s.resolveAll(r.tenant.GetTime())
 				s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool {
-					return !i.isUndelivered() || clock.Now().Sub(s.ChangedAt) > maxFinalDeliveryTime
+					return !i.isUndelivered() || r.tenant.GetTime().Sub(s.ChangedAt) > maxFinalDeliveryTime
 				})
 				isDeleted = len(s.Instances) == 0
 			})

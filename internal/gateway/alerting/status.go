@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -48,7 +47,7 @@ func (e *Evaluator) serveStatuses(_ context.Context, request *statusRequest) (*s
 	defer t.mutex.Unlock()
 	for id, runner := range t.rules {
 		if runner.rule != nil && (request.ID == "" || request.ID == id) {
-			response.Rules[id] = ruleStatus{Status: runner.getStatusLocked(clock.Now()), Warnings: runner.warnings, Version: runner.rule.UpdatedAt.UnixNano()}
+			response.Rules[id] = ruleStatus{Status: runner.getStatusLocked(e.GetTime()), Warnings: runner.warnings, Version: runner.rule.UpdatedAt.UnixNano()}
 		}
 	}
 	return response, nil

@@ -13,7 +13,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -128,7 +127,7 @@ func (t *tenantRunner) applyDeletionSnapshot(snapshot int64) {
 
 // deleteEndedSilences deletes the silences that ended more than endedSilenceLifetime ago, unless an earlier call is still doing so.
 func (t *tenantRunner) deleteEndedSilences() {
-	hasEnded := func(s *Silence) bool { return clock.Now().Sub(s.EndsAt) > endedSilenceLifetime }
+	hasEnded := func(s *Silence) bool { return t.GetTime().Sub(s.EndsAt) > endedSilenceLifetime }
 	t.mutex.Lock()
 	ended := slices.DeleteFunc(slices.Clone(t.silences), func(s Silence) bool { return !hasEnded(&s) })
 	t.mutex.Unlock()

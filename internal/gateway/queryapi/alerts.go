@@ -17,7 +17,6 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -129,7 +128,7 @@ func (a *Alerts) readInstances(ctx context.Context, caller auth.Caller, stored *
 			return err
 		}
 	}
-	stored.instances = states[0].DescribeInstances(stored.rule, alerting.Reader{Tenant: caller.Tenant, KeyTables: caller.AllowedTables}, silences, clock.Now(), excluded)
+	stored.instances = states[0].DescribeInstances(stored.rule, alerting.Reader{Tenant: caller.Tenant, KeyTables: caller.AllowedTables}, silences, a.evaluator.GetTime(), excluded)
 	return nil
 }
 
@@ -191,7 +190,7 @@ func (a *Alerts) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err != nil {
 		return err
 	}
-	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = clock.Now().UTC(), caller.GetActor(), getExternalURL(r)
+	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = a.evaluator.GetTime().UTC(), caller.GetActor(), getExternalURL(r)
 	var saved *alerting.Rule
 	var definition json.RawMessage
 	err = a.store.UpdateDocument(r.Context(), metastore.AlertKind, caller.Ref(), id, func(stored json.RawMessage) (_ json.RawMessage, err error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
@@ -35,7 +34,7 @@ func (a *Alerts) ServeSilenceList(w http.ResponseWriter, r *http.Request, caller
 	}
 	list := api.SilenceList{Silences: []api.Silence{}, Stale: isStale}
 	for _, silence := range silences {
-		if caller.AllowedTables.Covers(silence.KeyTables) && silence.EndsAt.After(clock.Now()) {
+		if caller.AllowedTables.Covers(silence.KeyTables) && silence.EndsAt.After(a.evaluator.GetTime()) {
 			list.Silences = append(list.Silences, silence.Silence)
 		}
 	}
@@ -63,7 +62,7 @@ func (a *Alerts) ServeSilencePut(w http.ResponseWriter, r *http.Request, caller 
 	if err := httpapi.ReadJSON(r, &body); err != nil {
 		return err
 	}
-	silence, err := alerting.NewSilence(body, caller.AllowedTables, clock.Now())
+	silence, err := alerting.NewSilence(body, caller.AllowedTables, a.evaluator.GetTime())
 	if silence.ID = r.PathValue("id"); body.ID != "" && body.ID != silence.ID {
 		err = fmt.Errorf("id is %.100q in the body and %.100q in the path", body.ID, silence.ID)
 	}

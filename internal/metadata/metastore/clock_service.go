@@ -2,18 +2,25 @@ package metastore
 
 import (
 	"context"
+	"fmt"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 )
 
-// RegisterClockService adds a service that returns the wall time to a member's gRPC server. Only the release of cluster version 2
-// calls it: its nodes exit beside a member without it. It can go once release.MinClusterVersion is 3.
+const clockServiceName = "zorvane.metastore.Clock"
+
+// RegisterClockService adds a service that returns the wall time to a member's gRPC server.
 func RegisterClockService(server *grpc.Server) {
 	server.RegisterService(&grpc.ServiceDesc{
-		ServiceName: "zorvane.metastore.Clock",
+		ServiceName: clockServiceName,
 		Methods: []grpc.MethodDesc{{
 			MethodName: "Read",
 			Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
@@ -21,4 +28,29 @@ func RegisterClockService(server *grpc.Server) {
 			},
 		}},
 	}, nil)
+}
+
+// ReadMemberClocks returns, for each member that answers, a lower bound on its wall time when this process started, by the monotonic
+// clock of [clock.GetUptime]. It fails unless a majority answers.
+func (c DocumentStore) ReadMemberClocks(ctx context.Context) (startTimes []time.Time, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdclient.AttemptTimeout)
+	defer cancel()
+	var mutex sync.Mutex // Guards startTimes.
+	var group sync.WaitGroup
+	for _, endpoint := range c.etcd.Endpoints {
+		group.Go(func() {
+			var reading timestamppb.Timestamp
+			if endpoint.Connection.Invoke(ctx, "/"+clockServiceName+"/Read", &emptypb.Empty{}, &reading) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if startTime := reading.AsTime().Add(-clock.GetUptime()); ctx.Err() == nil { // After a pause, the reading is outdated.
+					startTimes = append(startTimes, startTime)
+				}
+			}
+		})
+	}
+	if group.Wait(); 2*len(startTimes) <= len(c.etcd.Endpoints) {
+		return nil, fmt.Errorf("%w: %d of %d members report their time", metaapi.ErrUnavailable, len(startTimes), len(c.etcd.Endpoints))
+	}
+	return startTimes, nil
 }
