@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -50,11 +49,7 @@ type ruleFlags struct {
 }
 
 func readRuleFile(path string, input io.Reader) (api.AlertRule, error) {
-	readAll := func() ([]byte, error) { return os.ReadFile(path) }
-	if path == "-" {
-		readAll = func() ([]byte, error) { return io.ReadAll(input) }
-	}
-	data, err := readAll()
+	data, err := readTextFile(path, input)
 	var alert api.Alert
 	if err == nil {
 		decoder := json.NewDecoder(bytes.NewReader(data))

@@ -182,16 +182,11 @@ func (c *documentPutCommand) Run(ctx context.Context, streams Streams, kind coll
 }
 
 func readDocument(name string, standardInput io.Reader) (read document, err error) {
-	var data []byte
-	if name == "-" {
-		data, err = io.ReadAll(standardInput)
-	} else {
-		data, err = os.ReadFile(name)
-	}
+	data, err := readTextFile(name, standardInput)
 	if err != nil {
 		return read, err
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &read); err != nil {
+	if err := json.Unmarshal(data, &read); err != nil {
 		return read, fmt.Errorf("expected one JSON object: %w", err)
 	}
 	if read.ID = cmp.Or(read.ID, strings.TrimSuffix(filepath.Base(name), ".json")); read.ID == "-" {

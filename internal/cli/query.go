@@ -44,6 +44,9 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 		if len(text) > sql.MaxLength {
 			return fmt.Errorf("the statement on standard input exceeds the limit of %d bytes", sql.MaxLength)
 		}
+		if text, err = decodeText(text); err != nil {
+			return fmt.Errorf("read the statement: %w", err)
+		}
 		request.SQL = string(text)
 	}
 	request.Params = encodeParameters(c.Param)

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 
 	"github.com/zorvane/zorvane/internal/api"
 )
@@ -43,17 +40,12 @@ func (c *rulesPutCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
-	var contents []byte
-	if c.File == "-" {
-		contents, err = io.ReadAll(streams.Input)
-	} else {
-		contents, err = os.ReadFile(c.File)
-	}
+	contents, err := readTextFile(c.File, streams.Input)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the rules: %w", err)
 	}
 	var body json.RawMessage
-	if err := json.Unmarshal(bytes.TrimPrefix(contents, []byte("\ufeff")), &body); err != nil {
+	if err := json.Unmarshal(contents, &body); err != nil {
 		return fmt.Errorf("%s is not valid JSON, in which a pattern's backslash is written twice: %w", c.File, err)
 	}
 	if body[0] == '[' {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"time"
+	"unicode/utf8"
 
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -39,6 +40,8 @@ func ReadJSON(r *http.Request, value any) error {
 		return NewReadError(err)
 	case len(data) > maxJSONRequestBytes:
 		return apierror.New(apierror.TooLarge, "body_too_large", "request body exceeds the limit of %d bytes", maxJSONRequestBytes)
+	case !utf8.Valid(data): // The decoder would replace the invalid bytes, so a pattern or a condition would match other text.
+		return apierror.New(apierror.Invalid, "invalid_request", "request body is not valid UTF-8")
 	case len(bytes.TrimSpace(data)) == 0:
 		return nil
 	}
