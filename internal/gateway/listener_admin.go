@@ -40,7 +40,7 @@ func (s *Server) startAdminListener(ctx context.Context) (stop func(), err error
 		return nil, err
 	}
 	server.ConnState, server.Handler = nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodGet && ingestapi.IsIngestPath(r.URL.Path) {
+		if r.Method != http.MethodGet && (ingestapi.IsIngestPath(r.URL.Path) || ingestapi.IsGRPCIngestPath(r.URL.Path)) {
 			httpapi.WriteError(w, errIngestElsewhere)
 			return
 		}

@@ -223,6 +223,10 @@ func TestAdminListenerAloneServesAdminRoutes(t *testing.T) {
 	}
 	private.send(t, http.MethodGet, "/admin/v1/tenants", "", nil).requireError(t, 401, "missing_credential")
 	private.ingest(t, key.Secret, repeatEvents(1)).requireError(t, 404, "unknown_route")
+	for _, service := range []string{"logs.v1.LogsService", "trace.v1.TraceService"} {
+		path, emptyMessage := "/opentelemetry.proto.collector."+service+"/Export", make([]byte, 5)
+		private.send(t, http.MethodPost, path, key.Secret, emptyMessage, "Content-Type", "application/grpc").requireError(t, 404, "unknown_route")
+	}
 	require.Equal(t, 200, public.ingest(t, key.Secret, repeatEvents(1)).status)
 	public.send(t, http.MethodPost, "/auth/start", "", []byte("{}")).requireError(t, 404, "sign_in_not_configured")
 }

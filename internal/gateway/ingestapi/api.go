@@ -168,7 +168,12 @@ func (a *API) Run(ctx context.Context) {
 	loops.Wait()
 }
 
-// IsIngestPath reports whether a POST or PUT to path carries events.
+// IsGRPCIngestPath reports whether path is a method of OTLP over gRPC.
+func IsGRPCIngestPath(path string) bool {
+	return strings.HasPrefix(path, "/opentelemetry.proto.collector.")
+}
+
+// IsIngestPath reports whether a POST or PUT to path carries events, in a protocol other than gRPC.
 func IsIngestPath(path string) bool {
 	return strings.HasPrefix(path, nativePathPrefix) || path == "/v1/logs" || path == "/v1/traces" || path == "/loki/api/v1/push" ||
 		strings.HasPrefix(path, elasticsearchPrefix) && strings.HasSuffix(path, "/_bulk")
