@@ -86,7 +86,7 @@ func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	successor := admin.WithToken(cluster.CreateTenant("acme", nil))
 	require.Zero(t, sumUsage(ctx, t, successor, client.TenantUsagePath))
 	require.Equal(t, expected.Events, sumUsage(ctx, t, admin, client.AdminUsagePath).Events)
-	require.Regexp(t, `\nacme +logs `, runCommand("tenant", "usage"))
+	require.Regexp(t, `^TENANT .*\n(acme +logs .*\n)+$`, runCommand("tenant", "usage"), "the queries of readiness checks belong to no tenant")
 	_, err = successor.ListUsage(ctx, client.TenantUsagePath, url.Values{"tenant": {"other"}})
 	require.Equal(t, http.StatusForbidden, client.GetStatus(err))
 }

@@ -22,7 +22,8 @@ func (p *queryProgress) setBilledTable(compiled *plan.Plan) {
 	p.update(func() { p.billedTable = &table })
 }
 
-// recordCost adds a query that has ended to its tenant's usage, unless it was refused before it ran, or the cluster has failed it.
+// recordCost adds a query that has ended to its tenant's usage, unless it was refused before it ran, the cluster has failed it, or it is
+// a readiness check.
 func (c *Coordinator) recordCost(query *runningQuery, response *queryclient.Response, err error) {
 	if err != nil && !errors.Is(err, context.Canceled) && apierror.From(err).Class.HTTPStatus() >= http.StatusTooManyRequests {
 		return
@@ -35,7 +36,7 @@ func (c *Coordinator) recordCost(query *runningQuery, response *queryclient.Resp
 	if err == nil && !query.request.IsTail { // Tails share their responses.
 		cost.ReadBytes = response.Stats.Scan.BytesRead
 	}
-	if table != nil {
+	if table != nil && query.request.Tenant.ID != queryclient.ReadinessTenantID {
 		c.costs.AddCost(usage.Key{Tenant: query.request.Tenant.Ref(), Table: *table}, cost)
 	}
 }

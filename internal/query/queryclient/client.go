@@ -108,11 +108,13 @@ func (c *Client) ListWorkers(owner tenant.Ref) []string {
 	return names
 }
 
+// ReadinessTenantID is the tenant of the queries of [Client.CheckReady]. No other tenant can have an ID that starts with an underscore.
+const ReadinessTenantID = "_readiness"
+
 // CheckReady runs an empty query through a coordinator and a catalog. It needs no metastore quorum.
 func (c *Client) CheckReady(ctx context.Context) error {
 	_, err := c.Query(ctx, &Request{
-		// No tenant can have an ID that starts with an underscore.
-		Tenant:     tenant.Tenant{ID: "_readiness", Limits: tenant.DefaultLimits()},
+		Tenant:     tenant.Tenant{ID: ReadinessTenantID, Limits: tenant.DefaultLimits()},
 		Query:      plan.Request{SQL: "SELECT count(*) FROM logs"},
 		AllowStale: true,
 	})
