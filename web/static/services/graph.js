@@ -4,6 +4,8 @@ import { formatDuration, formatMeasurement, formatValue } from '../lib/format.js
 import { arrangeColumns } from './layout.js';
 
 const [nodeWidth, nodeHeight, columnWidth, rowHeight, margin] = [220, 44, 290, 68, 30];
+/** The horizontal distance from an end of a curve to its control point. */
+const curveReach = 36;
 /** The share of failed requests from which a service or a call is marked. */
 const markedErrorShare = 0.01;
 
@@ -31,20 +33,40 @@ export function createServiceGraph(names, services, calls, { selectedName, forma
   function getCorner(name) {
     const column = columns.findIndex((members) => members.includes(name));
     const row = columns[column].indexOf(name) + (rowCount - columns[column].length) / 2;
-    return { x: margin + column * columnWidth, y: margin + row * rowHeight };
+    return { column, x: margin + column * columnWidth, y: margin + row * rowHeight };
+  }
+  /** Returns the path of a call that ends at endX and endY. It crosses each column on its way between two services, because a call
+   * behind a service would look like a call of that service. @param {ServiceCall} call @param {number} endX @param {number} endY */
+  function formatCallPath(call, endX, endY) {
+    const [from, to] = [getCorner(call.caller), getCorner(call.callee)];
+    const direction = to.column > from.column ? 1 : -1;
+    const crossedColumns =
+      direction > 0
+        ? [...columns.keys()].slice(from.column + 1, to.column)
+        : [...columns.keys()].slice(to.column, from.column + 1).reverse();
+    let [x, y, heading] = [from.x + nodeWidth, from.y + nodeHeight / 2, 1];
+    let path = `M${x} ${y}`;
+    for (const column of crossedColumns) {
+      const first = getCorner(columns[column][0]);
+      const topGapY = first.y - (rowHeight - nodeHeight) / 2;
+      const gapIndex = Math.round(((y + endY) / 2 - topGapY) / rowHeight);
+      const gapY = topGapY + Math.min(Math.max(gapIndex, 0), columns[column].length) * rowHeight;
+      const entryX = direction > 0 ? first.x : first.x + nodeWidth;
+      path += ` C${x + heading * curveReach} ${y} ${entryX - direction * curveReach} ${gapY} ${entryX} ${gapY}`;
+      [x, y, heading] = [entryX + direction * nodeWidth, gapY, direction];
+      path += ` H${x}`;
+    }
+    return `${path} C${x + heading * curveReach} ${y} ${endX - curveReach} ${endY} ${endX - 7} ${endY}`;
   }
   const edges = drawnCalls.map((call) => {
-    const [from, to] = [getCorner(call.caller), getCorner(call.callee)];
-    const [startX, startY, endX, endY] = [from.x + nodeWidth, from.y + nodeHeight / 2, to.x, to.y + nodeHeight / 2];
-    // A call that skips a column, or goes back, bends around the services in its row.
-    const bend = to.x - from.x === columnWidth ? 0 : -0.7 * rowHeight;
-    const curve = `M${startX} ${startY} C${startX + 50} ${startY + bend} ${endX - 50} ${endY + bend} ${endX - 7} ${endY}`;
+    const to = getCorner(call.callee);
+    const [endX, endY] = [to.x, to.y + nodeHeight / 2];
     const width = 1 + 3 * Math.sqrt(call.requests / drawnCalls[0].requests);
     return createSvgElement(
       'a',
       { class: formatClass('call', call), href: formatCallLink(call) },
       createSvgElement('title', {}, `${call.caller} → ${call.callee}: ${formatSummary(call)}`),
-      createSvgElement('path', { d: curve, 'stroke-width': width }),
+      createSvgElement('path', { d: formatCallPath(call, endX, endY), 'stroke-width': width }),
       createSvgElement('polygon', { points: `${endX},${endY} ${endX - 9},${endY - 5} ${endX - 9},${endY + 5}` }),
     );
   });
