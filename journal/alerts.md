@@ -60,3 +60,14 @@ encryption key, which is the likely cause, and was not examined.
 - `for` was counted from the later of the window's end and the rule's save. With a `delay` of an hour, a new rule stayed pending for that hour.
 - A pending instance's values could grow before it fired, and make the state too large to store.
 - The columns `4xx` and `5xx` both became `_xx` for an Alertmanager, and were refused even for a webhook.
+
+## What independent tests found
+
+| trigger | effect | change |
+|---|---|---|
+| One tenant's document key is unreadable when a gateway claims its shards | No rule of any tenant on that gateway was evaluated: a healthy tenant stayed in `no_data` for the 3 minutes of the test | The metastore's client returns encrypted values, and each tenant decodes its own queue of them. A waiting queue holds back the tenant's saved progress, so its windows are made up |
+| A window's query fails while the rule catches up | All other missed windows were skipped | Only `query_timeout` skips them |
+| A gateway's clock is wrong by an hour | Instances covered the wrong windows | The time is the median of the gateway's and the metastore members' clocks |
+| The object store is frozen for longer than `query_timeout` | The window is skipped. With the default of 5 minutes, a freeze of 72 s only delayed the firing | None. A repetition of the window would let one that is too heavy block all later ones. The coordinator would have to tell a stalled read from a long query |
+
+For the clock, the earlier of the gateway's and the coordinator's times was considered. It would let any query worker whose clock is behind move the windows into the past.

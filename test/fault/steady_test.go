@@ -55,8 +55,14 @@ func TestSteadyStateLeavesNothingBehind(t *testing.T) {
 	require.EqualValues(t, len(tenants), h.readMetric(formatEntriesMetric(packmeta.TierKey), "catalog-0"))
 	h.waitUntilMetricIsBelow(claimsMetric, claimBytes*0.9, "queue-0")
 	h.waitUntil("only the packs of usage and keys are left", func(context.Context) error {
+		usageCount := int(h.readMetric(formatEntriesMetric(packmeta.TierUsage), "catalog-0"))
+		require.LessOrEqual(t, usageCount, 2, "usage has one pack for each hour, and the test spans at most two")
+		expectedCount := len(tenants) + usageCount
+		if entryCount := int(h.readMetric("zorvane_catalog_entries", "catalog-0")); entryCount != expectedCount {
+			return fmt.Errorf("the catalog has %d entries: expected %d", entryCount, expectedCount)
+		}
 		for _, store := range h.ListNodes("object-store") {
-			if packs, expectedCount := listPacks(t, store.DataDir), int(h.readMetric("zorvane_catalog_entries", "catalog-0")); len(packs) != expectedCount {
+			if packs := listPacks(t, store.DataDir); len(packs) != expectedCount {
 				return fmt.Errorf("%s has %d packs: expected %d", store.Name, len(packs), expectedCount)
 			}
 		}
