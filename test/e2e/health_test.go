@@ -91,7 +91,8 @@ func TestObjectStoresWipedInTurnLoseNothing(t *testing.T) {
 	waitForLogCount(t, c, api.ReadOptions{NoCache: true, NoReadCache: true}, fmt.Sprint(packCount))
 
 	wipeNodes(t, cluster, names...)
-	waitForStatusFailure(t, cluster, fmt.Sprint(packCount, " objects are lost"))
+	// One more pack has the tenant's document key.
+	waitForStatusFailure(t, cluster, fmt.Sprint(packCount+1, " objects are lost"))
 	require.False(t, isNodeReady(cluster, names[0]) && isNodeReady(cluster, names[1]))
 }
 

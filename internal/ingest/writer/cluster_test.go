@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -210,19 +208,17 @@ func (c *cluster) loseObject(name string) (restore func()) {
 	return func() { c.readErrors.Delete(name) }
 }
 
-// countPackReads returns a function that returns the number of reads of the packs that exist now.
+// countPackReads returns a function that returns the number of reads of the packs that hold the files of c.stream now.
 func (c *cluster) countPackReads() func() int {
 	var mutex sync.Mutex
 	count := 0
-	for _, backend := range c.Backends {
-		for _, name := range slices.DeleteFunc(backend.ListNames(), func(name string) bool { return !strings.HasPrefix(name, "packs/") }) {
-			c.readErrors.Store(name, func(context.Context) error {
-				mutex.Lock()
-				defer mutex.Unlock()
-				count++
-				return nil
-			})
-		}
+	for _, file := range c.ListFiles(c.stream) {
+		c.readErrors.Store(file.Object, func(context.Context) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			count++
+			return nil
+		})
 	}
 	return func() int {
 		mutex.Lock()
