@@ -28,7 +28,7 @@ Every ID search failed, and every scan took over 100 s, since the workers never 
 
 | find | evidence | change |
 |---|---|---|
-| **The first load collapses.** 4,000 panels each started a scan and a fill | Six workers held up to 370,000 goroutines and 5.7 GB of stacks. Their heaps were at the limit, and collection took 38% of their CPU. They scanned 8-75 million rows a second on 19 cores, and no fill ended in the first 6 minutes. New workers repeated it, with 270,000 goroutines | [Admission of fills, and shared scans](time-slices.md) |
+| **The first load collapses.** 4,000 panels each started a scan and a fill | Six workers held up to 370,000 goroutines and 5.7 GB of stacks. Their heaps were at the limit, and collection took 38% of their CPU. They scanned 8-75 million rows a second on 19 cores, and no fill ended in the first 6 minutes. New workers repeated it, with 270,000 goroutines | [Admission of fills, and shared scans](shared-scans.md) |
 | **A slow writer keeps its partitions.** The controller moved only partitions without any commit for 10 s | On the starved machine, writers committed 80,000 of 150,000 events a second, every 3.5 s. The backlog's age passed 2 minutes while the other machines were 20% idle. 13 of the 14 late partitions at the end were there | A partition moves when its records have waited 10 s and its backlog does not shrink. Compactors get a lower CPU weight |
 | That backlog then stops ingest | The queue relocated 90-120 MB/s of lagging records, and three nodes reached the 10 GB of `--overflow-backlog-mib`. The largest tenants got 40,000 refusals a second, and goodput fell to 75% | None: the limit worked as designed, and these disks are small |
 | A slow gateway refuses while others idle | The gateway with 47% steal had 10% idle time and a wait of 150 ms for admission. Another was 66% idle | The driver chose gateways at random. It can now prefer the one with fewer requests, as a load balancer does |
@@ -46,3 +46,43 @@ Panels also lacked events that were over 30 s old, once stale answers were no lo
 ## The second question
 
 Do those changes remove the collapse on hosts of unequal speed, and which gates hold once nothing collapses? One machine has neither the unequal hosts nor the 4,000 panels.
+
+## The second run
+
+Build `7e71bbdb`, with the same command and sizes on new machines. [docs/scale.md](../docs/scale.md) has the results: 17 gates passed, and nothing collapsed. Three things changed at once: the build,
+the driver's choice of gateways and its limit on retries, and the hosts, which withheld 8% in place of 14%. **No writers' machine was starved this time, so only its unit test shows the moving of partitions.** One gateway had 42% steal in the first minutes, and refused nothing.
+
+### Where the time goes
+
+| phase | half | 90% | the last | limit |
+|---|---|---|---|---|
+| First load: panels that answer within 1 s | 30-60 s | 270 s | not in 1,560 s | 160 s for all |
+| New workers: dashboards with no further panel over 1 s | 8-11 s | 70-133 s | not in 120 s | |
+| An ingest request, typical and slowest 1%, calm | 31 ms | | 63-95 ms | about 12 ms |
+| A panel, typical and slowest 1%, calm | 190 ms | | the 30 s timeout | |
+
+The limit of the first load is 74 billion events at [65 ns](shared-scans.md) on 30 cores. That of a request is half of the queue's linger of 20 ms, plus a round trip of 2 ms.
+The second row counts any one slow panel, and 3-5% were slow throughout, so it overstates the recovery: the share was back at that level after 30 s.
+
+| % of the calm period | computing | system, mostly sending | disk | idle | withheld by the host |
+|---|---|---|---|---|---|
+| gateways | 22 | 14 | 0 | 53 | 11 |
+| queue | 11 | 26 | 2 | 53 | 7 |
+| writers and compactors | 30 | 13 | 0 | 51 | 6 |
+| query workers | 42 | 26 | 0 | 25 | 7 |
+| object stores | 11 | 25 | 1 | 52 | 11 |
+
+A request spends 24 ms in the append, 0.4 ms in decoding, and under 0.1 ms in the rest. Gateways, queue, writers and compactors take 4.9 CPU-s per million events, against a roofline of 1.1.
+
+### Why the last were last, and what stands in the way
+
+| miss | measured | inferred |
+|---|---|---|
+| The first load | The last are the longest windows: 43% of the 7-day panels still missed in the last quarter, and 5% of the 15-minute ones. The workers scanned 360 billion rows and read 1.9 TB, for 80 billion events. Per second of the third minute, 6.1 fills ended, 6.2 were cancelled and 3.7 failed | Work is repeated about four times. Gateways send a busy worker's tenants to a second coordinator, whose steps then break those of the first. `588f0e3d` addresses the second half, and came after this build |
+| The workers' rate | Each read about 220 MB/s on 2.3 cores, with six workers and with four, on machines that were 25% idle. Most read windows were at 13-20 MB | The network of a worker, or its read window, bounds the fills before its CPU does. At 5.4 bytes a row, they need fewer bytes or more workers |
+| Scans and ID searches | They ran beside the fills. The index had 17,700 of 293,000 files. Goroutines rose from 17,000 to 65,000 when the searches began | Without an index, a search probes every file, and one starts every 5 s. The run needs an indexed history to judge this gate |
+| Freshness without a zone, 67 s | The backlog was at most 26 s old, and under 6 s after a minute | Most of it is the probes' own queries on busy workers |
+| Refusals without quorum | All were `in_flight_limit_exceeded`, from 30 s into the outage on. One gateway had 42% steal and 11% idle time. The gateways' goroutines rose from 8,000 to 30,000 | Not traced. Requests that wait for the metastore probably add to a gateway's load |
+| An ingest p99 of 10 s in minute 9 | Only one driver saw it, and its host withheld 58% of its CPU | Not the cluster |
+
+The full size should wait until the first load ends at this size.

@@ -143,3 +143,50 @@ The catalogs were restarted in minutes 2, 7 and 38 to stop it. Repair belongs on
 fell to 62% until the zone returned. Freshness stayed under 10 s and no panel failed. Polling the lag of 758 partitions was no problem: all catalogs together used 0.4 cores.
 
 **The check** by request reads every file once per driver. One statement of digests for all drivers checked 37 billion events in about two minutes, with 24 more query workers.
+
+### The figures of that run
+
+The servers had 319 cores, and later 361, without the object stores. Hosts took up to 43% of a machine's time.
+Each of 20 drivers ran this. Packs were compressed, query workers had 8 GiB of cache, and objects had two copies under the `s3` profile.
+
+    zorvane bench --json --failover --url GATEWAYS --driver-count 20 --driver-index N --start-at UNIX_SECONDS \
+        --rate 750000 --dashboards 100 --duration 41m --concurrency 20000 --resend-fraction 0.001 \
+        --query-timeout 100s --no-compact --check-digests --report-interval 10s > N.json
+    go run ./test/scale merge *.json
+
+![Throughput and latency. Shaded: new query workers, the three failures, and the zone's loss](scale-full.svg)
+
+The table has p99 over all 4,000 tenants. Bold misses a limit: 300 ms for ingest, 30 s for freshness, 1 s for panels, 100 ms for commits.
+Freshness is measured by queries, so it includes their delay.
+
+| period | ingest | throttled attempts | freshness | panels | commits, under |
+|---|---|---|---|---|---|
+| Calm, 319 cores, 6 minutes | **337 ms** | 0.4% | 6.2 s | **2.3 s** | 115 ms |
+| Six query workers join, with empty caches | 70 ms | 0 | **97 s** | **10% failed** | 115 ms |
+| Calm, 361 cores, 5 minutes | 98 ms | 0 | 5.3 s | **1.3 s** | 77 ms |
+| The half-hour merge, which continues below | 159 ms | 0.2% | 5.2 s | **1.4 s** | 77 ms |
+| Spike, scan and commit storm at once | **760 ms** | 0.4% | 11.5 s | **2.7 s** | 115 ms |
+| A gateway loses power | 98 ms | 0 | 6.7 s | **1.7 s** | 115 ms |
+| The controller's zone is cut off for 2 minutes | **3.0 s** | 1.7% | **over 120 s** | **48% failed** | **876 ms** |
+
+- Over the whole run, ingest p99 was 218 ms, and 130 ms for the smaller half of the tenants. Every request was acknowledged in the end. The last minute had a p99 of 3.0 s, with no injected fault.
+- The spike added 3 million events/s for 130 s. All were accepted, with a p99 of **4.6 s**. The storm killed 50 writers and paused 50 for 20 s.
+- The cold scan of 498 GB **met its timeout of 200 s**. Its 960 files were hard links to 20 generated ones.
+- Without the zone, writers kept up, with a backlog of at most 50 s. Query workers saturated, and still were 2 minutes after its return, when the controller was restarted.
+
+Cores in the calm period at 361. With the half-hour merge, the processes took 9.2 CPU-s per million events.
+
+| role | machines × cores | busy | in the processes | largest process |
+|---|---|---|---|---|
+| gateway | 15 × 7 | 60 | 37 | 0.6 GB |
+| queue | 12 × 6 | 35 | 13 | 0.9 GB |
+| 25 writers and a compactor | 12 × 7 | 47, or 52 in the merge | 29, or 35 | 5.9 GB |
+| query worker | 12 × 7 | 48 | 29 | 19 GB |
+| metastore, catalog, deduplicator | 3 × 4, 2 × 2 | 7 | 4 | 3.5 GB |
+| object store, if not S3 | 108 × 1, for their disks | 56 | 22 | 0.2 GB |
+
+A zone's loss adds half to the other zones' load. Gateways that were 57% busy then throttled. So keep machines under 45% busy, which is
+**about 440 cores**, or 30 per million events/s. That size is calculated, and would not warm the query workers' caches.
+Give catalogs machines without a metastore member: repair copies objects through the controller.
+
+The queue writes 110 bytes per event over all replicas. Files take 23 bytes per event and copy.
