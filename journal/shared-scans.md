@@ -97,3 +97,40 @@ Refusing cold queries there would fail them for as long as a gateway cannot reac
 - In a shared scan, the token filters of a file prune only if every member has a filter.
 - Gateways still leave a busy coordinator. The fallback then holds a copy of the slices, and repeats fills with idle capacity.
 - Under overload a large fill gets its first step, and so its first partial result, only after the smaller ones.
+
+## The main job through its failures
+
+    scripts/run-main-job.sh ./zorvane --duration 70s --disturbances 20s
+
+The builds alternated on one AMD EPYC VM of 32 cores, three runs each, with the token index on. The host withheld 0.1-0.2% of the CPU. Each build ran its own driver, and they also differ by
+all other work between the two commits, so no row is the gain of shared scans alone. Every run stored each event exactly once, and no answer was wrong.
+
+| | before (`0831e480`) | after (`9fd9b0d0`) |
+|---|---|---|
+| Gates passed, of 41 | 38, 36, 39 | 37, 40, 40 |
+| First load, s until no further panel is over 1 s: half of the dashboards | 20, 17, 17 | 5, 6, 8 |
+| 90% | 46, 53, 43 | 18, 19, 19 |
+| All | at least 112, 111, 111 | 53, 53, 53 |
+| All, on new workers | 12, 31, 14 | 0, 0, 0 |
+| Failed panels, of 24,192 | 685, 779, 612 | 219, 218, 208 |
+| Calm period: panel p99, s | 11.9, 30.0, 15.1 | within the gate |
+| Calm period: mean panel latency / CPU, ms | 342-603 / 11-13 | 65-68 / 1.8-1.9 |
+| Zone lost: panel p99, s | within the gate | **24.8, 10.4, 10.5** |
+| Last 50 s: panel p99 of the worst window of up to a day, ms | 502, 300, 272 | 396, 166, 179 |
+| Last 50 s: panel p99 of 7 days, ms | 856, 703, 624 | **11,151**, 125, 131 |
+| Last 50 s: rows scanned per new row, small tenants | 134, 133, 83 | 1.1, 1.0, 1.0 |
+| The same, large tenants | 60, 59, 46 | **90**, 17, 9 |
+| Worker cores in the last 10 s | 3.1, 3.5, 4.3 | 1.0, 1.1, 1.5 |
+| CPU seconds per million events: all roles | 60.0, 62.5, 58.9 | 44.7, 36.5, 37.3 |
+| Query workers | 35.9, 38.4, 34.8 | 26.8, 19.9, 20.3 |
+| Object stores | 13.4, 14.1, 13.5 | 7.7, 5.8, 6.0 |
+| Compactors | 4.0, 3.1, 3.8 | 3.7, 4.3, 4.6 |
+| Gateways | 3.4, 3.4, 3.4 | 3.2, 3.2, 3.1 |
+| Slowest of three uncached scans, s | 3.6, 8.9, 2.6 | 1.5, 1.6, 1.6 |
+| Slowest of 8 ID searches, s | 1.84, 4.41, 0.45 | 0.38, 0.50, 0.41 |
+| Ingest p50 / p99, ms | 20.1-20.3 / 40.0-41.5 | 21.2-21.7 / 39.1-40.4 |
+
+The earlier build's scans and searches ran beside its unfinished first load, which explains an unknown part of those two rows.
+
+**The loss of a zone regressed.** The earlier build passed its gates in every run, and the later one missed the panel p99 in every run. In the first, 5 panels also failed, and after the zone's return 5 more failed and the p99 was 5.3 s.
+Its workers used 9-19 cores from 140 to 180 s, which suggests repeated fills. The cause was not isolated. The rules for [fallback coordinators](#fallback-coordinators) are a candidate, and were not tested separately.
