@@ -105,7 +105,7 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	if listed := s.directory[owner.Ref()]; len(listed) > 0 && t.loaded == nil && !slices.Contains(t.knownNames, listed[0].Name) {
 		t.addKnownNames(listed[0].Name)
 		t.loaded = make(chan struct{})
-		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner, listed)
+		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner)
 	}
 	loaded := t.loaded
 	s.mutex.Unlock()
@@ -117,8 +117,8 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 }
 
-func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant, listed []checkpoint.Object) {
-	windows, listed, err := s.readNewestCheckpoint(ctx, owner, listed)
+func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant) {
+	windows, listed, err := s.readNewestCheckpoint(ctx, owner)
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
@@ -153,14 +153,11 @@ func (s *Store) addSavedWindowsLocked(t *tenantWindows, windows []savedWindow) {
 	}
 }
 
-// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. It lists those only if the
-// first of listed, which is from the directory, cannot be read: a listing asks every endpoint.
-func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object) (windows []savedWindow, _ []checkpoint.Object, err error) {
+// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. It lists those again,
+// because the directory may name a deleted one, whose read would wait for an unreachable endpoint until the timeout.
+func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant) (windows []savedWindow, _ []checkpoint.Object, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	if windows, err = s.readCheckpoint(ctx, owner, listed[0]); err == nil {
-		return windows, listed, nil
-	}
 	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
 	for _, object := range groups[owner.Ref()] {
 		if windows, err = s.readCheckpoint(ctx, owner, object); err == nil {
