@@ -133,4 +133,8 @@ all other work between the two commits, so no row is the gain of shared scans al
 The earlier build's scans and searches ran beside its unfinished first load, which explains an unknown part of those two rows.
 
 **The loss of a zone regressed.** The earlier build passed its gates in every run, and the later one missed the panel p99 in every run. In the first, 5 panels also failed, and after the zone's return 5 more failed and the p99 was 5.3 s.
-Its workers used 9-19 cores from 140 to 180 s, which suggests repeated fills. The cause was not isolated. The rules for [fallback coordinators](#fallback-coordinators) are a candidate, and were not tested separately.
+Its workers used 9-19 cores from 140 to 180 s, which suggests repeated fills. The first guess was the rules for [fallback coordinators](#fallback-coordinators).
+
+The cause was the saving of a listing. A worker read the checkpoint that its directory named, which is up to 20 s old. If that one had been replaced, one store answered that it was missing, and the read waited
+for the paused one until the timeout of 10 s. No time was left for the newest checkpoint, so the tenant was filled again. A test in simulated time shows exactly 10 s. Workers now list the tenant's checkpoints
+first again, which costs one request to each endpoint for each checkpoint that they load. One run on another machine of 32 cores then passed all 41 gates, with a p99 of 489 ms without the zone, and a first load of 46 s.
