@@ -292,6 +292,9 @@ func decideCreation(self report, voters []report) decision {
 			return waitBecause("no member has data, and %s was started without --bootstrap or --restore: pass one, or run metastore-admin restore", r.Name)
 		case r.LastIndex == 0 && self.Origin != "" && r.Origin != self.Origin:
 			return waitBecause("this member would create the cluster from %q, but %s from %q", self.Origin, r.Name, r.Origin)
+		case r.LastIndex == 0 && self.RestoreSource != "" && r.RestoreSource != "" && r.RestoreSource != self.RestoreSource:
+			// Two attempts can send equal files. The later one has yet to reach a member, which must stay empty to accept it.
+			return waitBecause("this member would restore %s, but %s would restore %s", self.RestoreSource, r.Name, r.RestoreSource)
 		}
 	}
 	// A new etcd requests each peer's membership, and waits 1 s for one that is doing the same. So they start sequentially.
