@@ -111,6 +111,7 @@ func TestAlertsAreDeliveredThroughKillsPausesAndALostQuorum(t *testing.T) {
 	for index := range tenants {
 		key := h.CreateTenant(fmt.Sprint("alerted-", index), nil)
 		a := &alertedTenant{key: key, client: h.Admin.WithToken(key), receiver: notifytest.Start(t), windows: map[labelledWindow]bool{}}
+		a.receiver.IsDead.Store(index == 0)
 		_, err := a.client.PutAlert(t.Context(), api.AlertRule{
 			ID: "labels", Title: "Labels", SQL: "SELECT label, count(*) AS n FROM logs GROUP BY 1", Range: tenant.Duration(alertWindow), Every: tenant.Duration(alertWindow),
 			AlertDestination: api.AlertDestination{Webhook: a.receiver.URL},
@@ -119,7 +120,6 @@ func TestAlertsAreDeliveredThroughKillsPausesAndALostQuorum(t *testing.T) {
 		tenants[index] = a
 		senders.Go(func() { a.sendEvents(ctx) })
 	}
-	tenants[0].receiver.IsDead.Store(true)
 	waitForState := func(gateway string, expected api.AlertState) {
 		t.Helper()
 		for _, a := range tenants {
