@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto"
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
@@ -131,10 +133,19 @@ func (p *page) runSearch(query string) {
 	p.waitForCount(".results[aria-busy=false]", 1)
 }
 
+// waitUntil polls condition. The browser aborts an evaluation with a protocol error if a navigation replaces the document, and the
+// next evaluation reads the new one. An exception of condition fails the test.
 func (p *page) waitUntil(condition string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !evaluateJS[bool](p, "Boolean("+condition+")"); time.Sleep(pollInterval) {
-		require.True(p.t, time.Now().Before(deadline), "timeout while waiting for %s", condition)
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		isTrue, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
+		if _, isAborted := errors.AsType[*cdproto.Error](err); !isAborted {
+			require.NoError(p.t, err, condition)
+		}
+		if isTrue {
+			return
+		}
+		require.True(p.t, time.Now().Before(deadline), "timeout while waiting for %s; last error: %v", condition, err)
 	}
 }
 

@@ -162,6 +162,8 @@ func TestObjectStoreOutage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	s := startOperatorSession(t, cluster)
+	// A new tenant's document key reaches the catalogs' memory within seconds. A save waits for that, so the outage cannot precede it.
+	require.NoError(t, s.client.PutDashboard(t.Context(), api.Dashboard{ID: "earlier", Title: "Earlier", Range: "3h", Panels: []api.Panel{countPanel}}))
 	pauseNodes(t, cluster, "object-store-0")
 	_, err := s.client.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"message": "uncommitted"}`)})
 	require.NoError(t, err)
