@@ -114,7 +114,7 @@ func (f Finisher) inspectRecords(ctx context.Context, found *inspection, tenants
 	payloads := map[payload.Object]struct{}{}
 	for index := range found.partitions {
 		if p := &found.partitions[index]; p.hasDataRecords() {
-			if err := tenants.scanPartition(ctx, f.Queue, p.ID, p.status, payloads); err != nil {
+			if err := tenants.scanPartition(ctx, f.Queue, p, payloads); err != nil {
 				return fmt.Errorf("partition %d: %w", p.ID, err)
 			}
 		}

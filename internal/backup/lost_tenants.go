@@ -22,13 +22,18 @@ type lostTenants struct {
 	incarnations map[string]uint64
 }
 
-// scanPartition reads every record that the queue has. Nothing is trimmed before the restore is finished, so that
-// includes the records that a running writer has committed since the restore. It adds the object of each pointer to payloads.
-func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client, partition uint32, status queue.Status, payloads map[payload.Object]struct{}) error {
-	for position := status.Trimmed; position.Offset < status.End.Offset; {
+// scanPartition reads every record that the queue has, and adds the object of each pointer to payloads. The restored store allows no trim
+// before the restore is finished, so that includes the records that a running writer has committed since the restore.
+func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client, p *partitionState, payloads map[payload.Object]struct{}) error {
+	for position := p.status.Trimmed; position.Offset < p.status.End.Offset; {
 		readContext, cancel := context.WithTimeout(ctx, queueTimeout)
-		result, err := queueClient.Read(readContext, queue.ReadRequest{Partition: partition, From: position})
+		result, err := queueClient.Read(readContext, queue.ReadRequest{Partition: p.ID, From: position})
 		cancel()
+		// A trim that the lost store allowed can arrive until recovery.TrimTimeout has passed. Its records need no scan if they are committed.
+		if errors.Is(err, queue.ErrTrimmed) && result.Status.Trimmed.Offset <= p.committed.Offset {
+			position = result.Status.Trimmed
+			continue
+		}
 		if err != nil {
 			return err
 		}
