@@ -102,3 +102,27 @@ class of a tenant is a flow in the worker's fair queues, and the interactive one
 | Row groups in progress | 12 per CPU slot for each tenant, from 32 to 128 | A tenant's refreshes have another 128 |
 | Memory | `--query-memory-mib` | The last quarter is only for tenants that use at most 1/32 of it |
 | Caches | `--cache-mib` | Eviction takes from the tenant with the most bytes per `weight`, and first the entries that were never hit |
+
+## Runs on 13 VMs
+
+    zorvane bench --scenario NAME --tenants 2000 --peak-rate 500000 --calm-dashboards 400 --duration 8s --query-timeout 30s
+
+These were taken before the fixes of 0.2.0 and later ones. Three runs each on 13 VMs with shared hosts and a tunnelled network, among them four workers of 4 cores, with the `s3` profile. The rate was set, not
+measured as half of the capacity. `many-scans` had `--scan-events 30000000`. Every gate held in every run, and no scan failed.
+
+| scenario | tenants | panel p99 beside the scans, ms | ratio to calm | the scans' share of the workers' spare CPU | their median |
+|---|---|---|---|---|---|
+| `scan` | neighbors | 159; 159; 172 | 1.11 (0.69-1.79); 0.93 (0.56-1.55); 1.28 (0.66-2.48) | 24-29% | 2.5-4.2 s |
+| | largest | 210; 155; 148 | 1.11 (0.52-2.34); 0.49 (0.29-0.82); 0.71 (0.50-1.02) | | |
+| | others | 136; 125; 138 | 1.12 (0.94-1.32); 0.95 (0.72-1.26); 1.01 (0.86-1.20) | | |
+| `many-scans` | neighbors | 186; 202; 141 | 1.13 (0.56-2.29); 1.24 (0.92-1.67); 1.08 (0.75-1.55) | 54-57% | 0.8 s |
+| | largest | 370; 218; 222 | 1.44 (0.80-2.59); 1.08 (0.50-2.34); 1.31 (0.72-2.38) | | |
+| | others | 156; 159; 156 | 1.18 (0.97-1.43); 1.20 (1.06-1.36); 1.16 (0.93-1.46) | | |
+
+The *neighbors* have the first scanner's coordinator. Calm over calm was 0.77-1.17. **The ratios of `scan` are too low**, because its last scans ran into the calm blocks. Against an
+undisturbed p99 of 123 ms its neighbors have 1.3-1.4, which misses the target.
+
+| fault, one run each | result |
+|---|---|
+| One worker loses 10% of its packets and delays them by 100 ms | Panel p99 127 ms over a minute, and 403 ms in the 5 s in which that began |
+| A gateway is cut off | Queries get 503 within 0.9 s at first, and then at once |

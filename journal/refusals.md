@@ -114,3 +114,23 @@ must not, since clients without a connection queue their requests in order of ar
 | | A credit of 64 MiB | 4,344 ms and 153 refusals, probably because the heavy tenant has that credit too |
 
 The five expected failures stay. They put every role and the driver on one or two CPUs, where the kernel's run queue decides. The flood's missed in three of three runs, and the others were not run again.
+
+## Short runs on one busy VM
+
+    zorvane bench --scenario NAME --tenants 1000 --pairs 1 --peak-duration 6s --duration 10s --no-compact --check-digests
+
+One gateway on one vCPU, the other roles and the driver on three, a tmpfs, and no compaction. **The VM was busy:** the capacity, measured before each run, was 480,000 to 840,000 events/s, so goodput
+varies as much and can exceed 100%. Every run stored each event exactly once, and no quiet tenant got a 429. The *quiet* tenants are the ten largest, which fare worst, or in an overload those under
+their fair share. Semicolons separate runs, and bold misses a gate.
+
+| scenario | protocol | quiet p99, ms | goodput, or the heavy tenant |
+|---|---|---|---|
+| `in-quota` | HTTP/1.1 | 223; 45; 54 | **88%**; 95%; 100% accepted at first try, with a p99 of **5,401; 4,093**; 288 ms |
+| `awkward` | HTTP/1.1 | **344; 543** | |
+| `over-quota --spike-in-flight 4000` | TLS and HTTP/1.1 | 223; 81; 105 | |
+| `overload-2x` | TLS and HTTP/1.1 | **306**; 183; 141 | 110%; **77%**; 103% |
+| | HTTP/2, 16 connections | 103; 194; **522** | 103%; **66%; 54%** |
+| `overload-4x` | HTTP/1.1 | 169; **444**; 194 | **60%; 21%; 52%** |
+
+A refusal costs a gateway about a ninth of a served request, and a TLS handshake more than a request. So end TLS at the load balancer where the network
+allows it, and let it repeat refusals. [refusals.md](refusals.md) has the causes, and [overload.md](overload.md) earlier runs of the other scenarios.

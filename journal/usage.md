@@ -57,3 +57,21 @@ whose code is the same, differed as much. So these runs neither show nor exclude
 
 A suspended tenant's ingest gets 429, not 403, because agents discard a batch after a 403. It is a field of the tenant and not a limit, since a `PUT` of limits resets
 those that it omits. Retention keeps running: it is also a promise to delete.
+
+## Size and speed
+
+Usage is stored in [objects in the bucket](../docs/formats/usage.md). A commit has a few more bytes, and no further write. With 40,000 tenants and 48,000 tables, 400 days
+take 6.4 GB for each copy, and 4 MB in the metastore. An update then takes 0.6 s of one core, at 450 commits a second beside 3 million files
+(`go test ./internal/controller/metering -bench .`).
+
+| listing of that history | rows | time |
+|---|---|---|
+| One tenant, a month by hour | 2,232 | 0.08 s |
+| One tenant, 400 days by hour | 28,800 | 0.5 s |
+| All tenants, a day | 48,000 | 0.5 s |
+| All tenants, a month | 48,000 | 7 s |
+| All tenants, a month by hour (3 GB of CSV) | 35.7 million | 17 s |
+| All tenants, 400 days by month | 672,000 | 231 s |
+
+These are times of `curl` against `zorvane dev --object-faults s3` on three busy cores, with [generated](experiments/usage_history.go) usage: the median of three runs,
+and one run for the last two. A catalog reads two pages of usage at a time, which tenants share, and peaked at 280 MB.

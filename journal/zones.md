@@ -146,3 +146,14 @@ An attempt to measure the compactor's nice value by itself, in network namespace
 
 In a rehearsal of the cut, a third of all requests waited up to 10 s, and then overloaded the next gateway, which throttled 701. A reply that arrives after the start of a client's check keeps that check from marking the gateway.
 If the check's probe is then lost, no other check starts until it times out. That was inferred from the counts, and `TestCallsLeaveAGatewayThatIsCutOffDuringAProbe` reproduced it: 11 s. A reply now ends the running check, and the same call fails over within 1 s.
+
+## Summary of the runs
+
+[One run each](zones.md#the-current-figures), before the fixes of 0.2.0 and later ones, at 104,000 events/s, half of capacity, with all roles of a zone on one two-core VM. **All three miss the ingest p99 of 300 ms,**
+most when starting nodes saturate their VM. An [earlier build](zones.md#on-18-machines) met it on 18 VMs. No check found a lost or duplicated event.
+
+| | ingest p99 | in the worst 10 s | freshness, maximum | failed queries |
+|---|---|---|---|---|
+| A zone destroyed and replaced by empty machines | 3.2 s | 3.8 s | 14 s | 0 of 1,776 |
+| A rolling upgrade | 0.65 s | 3.2 s | 5 s | 0 of 4,408 |
+| A zone cut off for 10 minutes, and two restarts; only one small tenant was measured and checked | 0.68 s | over 1 s | 12 s | 0 of 470 |
