@@ -1,7 +1,7 @@
 # Fault testing
 
 Every component had unit tests and most had a simulation, but nothing ran the real processes together under faults. The harness is
-described in `docs/fault-testing.md`. This page records how its mechanisms were chosen and what it found.
+described in `docs/development.md`. This page records how its mechanisms were chosen and what it found.
 
 ## Partitions between processes
 
@@ -214,7 +214,7 @@ refuses from the headers, at 0.35 cores.
 
 ## The cut-off gateway at the peak, again
 
-With the larger number of decode slots, and the sampler at 1 s, on two 8-core machines. `docs/fault-testing.md` has the table. The fault itself passes wherever a core
+With the larger number of decode slots, and the sampler at 1 s, on two 8-core machines. The fault itself passes wherever a core
 is idle. The four collapses that we traced began with under half an idle core.
 
 | guess | evidence | result |

@@ -107,12 +107,12 @@ the write is inside the snapshot and so is never seen to be applied. It votes an
 | The others have no leader | Once **all** members are reachable, those with the newest logs start, and the rest join them |
 | The disk is empty, rolled back or corrupt | The same, and the member copies the data from the leader. Corrupt data is moved to `etcd.discarded`. A member that receives a whole snapshot answers about 7 s later |
 | A machine is replaced | Start an empty member with the same name. Its peer address may differ if the others have a leader |
-| A voter of four or more is dead | It is [evicted](../docs/zones.md#healing), and "all members" above no longer includes it. It returns by itself |
+| A voter of four or more is dead | It is [evicted](../docs/formats/metadata.md#restarts-and-corrupt-disks), and "all members" above no longer includes it. It returns by itself |
 | One of three is down and another restarts | No quorum until the first is back or replaced, unless it has been [evicted](member-exclusion.md) |
-| A majority of the disks is empty or corrupt | The members wait for a [restore](../docs/metastore.md#restore) |
+| A majority of the disks is empty or corrupt | The members wait for a [restore](../docs/recovery.md#restore-the-metastore) |
 | The member with the newest log crashes at every start, and the others wait for it | Empty its data directory |
 
 No acknowledged write is lost while fewer than half of the voters have lost data and not caught up. That counts the
 fewest voters that the cluster has had, so it is one member after any eviction. A rolled-back disk
-counts toward that limit. Beyond it, the cluster [halts](../docs/metastore.md#rollback). etcd's database has no checksums: a flipped bit in a value is found by
+counts toward that limit. Beyond it, the cluster [halts](../docs/formats/metadata.md#rollback). etcd's database has no checksums: a flipped bit in a value is found by
 comparing hashes, at each start and after each history compaction.

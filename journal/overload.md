@@ -1,7 +1,7 @@
 # Overload control for ingest
 
 [refusals.md](refusals.md) continues this entry. It replaces the design of [pacing.md](pacing.md), whose code is in [experiments/pacer](experiments/pacer). The current figures are in
-[docs/isolation.md](../docs/isolation.md#measurements). Unless stated, figures here are single runs of two or three pairs of blocks on a
+[refusals.md](refusals.md#short-runs-on-one-busy-vm). Unless stated, figures here are single runs of two or three pairs of blocks on a
 cluster of 10 VMs with two gateways of 2 cores, so only large differences are established.
 
 ## Problem

@@ -259,7 +259,7 @@ and a cluster of a developer would outrank everything else on the machine.
 Three runs do not separate the builds. In an earlier series, `e1cfccf`, which has none of these changes, passed 0 of 6. At saturation on 8 cores, the same runs took 4.24, 4.43 and 4.52 CPU-s per million events before, and 3.98, 4.82 and 5.32 after.
 Urgent appends are not the cause of that spread: five alternating runs took 4.75 (4.32-5.30) without them and 4.54 (4.42-5.04) with them.
 
-On 12 cores, 9 of 14 runs of the final build passed ([docs/isolation.md](../docs/isolation.md#measurements)), against 4 of 7 before. Before the last three changes, one run of each ingest scenario passed
+On 12 cores, 9 of 14 runs of the final build passed ([refusals.md](refusals.md#short-runs-on-one-busy-vm)), against 4 of 7 before. Before the last three changes, one run of each ingest scenario passed
 `in-quota`, `over-quota` and `ingest-weights`, missed `awkward` by freshness alone (5.1 s), and missed `many-noisy` with 53 ms and quotas 24% short.
 
 ### Still open

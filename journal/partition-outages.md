@@ -66,4 +66,4 @@ they drained. Gateways now leave out a partition of which two members have no le
 No claim expires if the writer dies with the partition, between the claims of its records and their commit. Skipping it then needs two more things, which were not built. A pack of the old owner must be fenced before the trim.
 And a record that finds its own old claim must log a new one, since a deduplicator sees a trim up to 5 s late. Recording the range as a loss does not do that: a retry can still win the original ID once that has expired.
 
-A forced compaction waits for every partition, and so does the [deletion of payloads](../docs/bulk-path.md#garbage-collection).
+A forced compaction waits for every partition, and so does the [deletion of payloads](../docs/formats/payload.md#garbage-collection).

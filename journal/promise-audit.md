@@ -37,7 +37,7 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | 1. An acknowledged event is in query results and stored files exactly once | History: no read has more copies than the attempts before its end allow. After a compaction none has fewer than were acknowledged. Export, and the listed byte ranges read by DuckDB, equal the last query event by event | Held. A restore broke it on an earlier commit: finding 16. Beyond the limit of lost disks: finding 17 |
 | 2. Queries read a committed snapshot; files are whole; a closed range never loses events | History: every request is whole in every read; equal snapshots give equal results; later ones lose nothing; listings agree with queries; snapshots never go back in real time | Held. A restore broke it on an earlier commit: finding 14 |
 | 3. An explicit throttle, never a silent drop | History and `TestQuotasHoldForTheWholeCluster`: each 429 has `Retry-After` 1-5 and stores nothing, and each 200 is stored | Held |
-| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one that sends up to a limit of 500,000 events/s, and 16 scans: ingest p99 32 ms, query p99 60 ms and freshness at most 3.9 s, in one run on an idle 8-core machine | Held. "Never slows anyone" is not checked: the test has no baseline. [isolation.md](../docs/isolation.md#measurements) reports misses |
+| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one that sends up to a limit of 500,000 events/s, and 16 scans: ingest p99 32 ms, query p99 60 ms and freshness at most 3.9 s, in one run on an idle 8-core machine | Held. "Never slows anyone" is not checked: the test has no baseline. [refusals.md](refusals.md#short-runs-on-one-busy-vm) reports misses |
 | 4. Without quorum nothing acknowledged is lost, and nothing uncommitted is read | History: both gateways acknowledge, one after a restart; plain queries get 503; stale ones are checked as in promise 2 | Held |
 
 ## The API contract
@@ -389,7 +389,7 @@ The last two rows are beyond the targets, which are for one failed node. Between
 | | finding | state |
 |---|---|---|
 | 32 | The docs said that `zorvane status` shows the error between releases. It did for a gateway of the release. A query worker, catalog, writer or deduplicator showed as ready | Docs corrected |
-| 33 | While the two gateways could not reach each other, the tenant over its quota was admitted 19,750 events/s, twice the quota. The API contract says within 10% | [Documented](../docs/isolation.md#quotas), not fixed |
+| 33 | While the two gateways could not reach each other, the tenant over its quota was admitted 19,750 events/s, twice the quota. The API contract says within 10% | [Documented](../docs/tenants.md#quotas), not fixed |
 | 34 | A query or tail call on a cut-off gateway waits 5 to 9 s for its 503 for as long as the partition lasts. Only ingest learns to fail at once | Not fixed. No answer was wrong |
 | 35 | Four of five tail positions expired in seed 58, so those tails were not compared. Each was over 45 s old, and the error was explicit | Within the promise |
 
@@ -422,7 +422,7 @@ and a quarter join two scans of one table. Beside it ran 55 one-off scripts, whi
 | 1. Exactly once | The histories, and DuckDB on the stored files of seeds 61, 63 and 64 | Held |
 | 2. Committed snapshots, also for joins | The histories; stale queries and cursors after a restore | Held |
 | 3. An explicit throttle | Each 429 of the histories had `Retry-After` and stored nothing | Held |
-| 3. Other tenants' latency and freshness | Not measured in this round; see [isolation.md](../docs/isolation.md) | Finding 33 remains |
+| 3. Other tenants' latency and freshness | Not measured in this round; see [docs/tenants.md](../docs/tenants.md#when-the-cluster-is-busy) | Finding 33 remains |
 | 4. No metadata quorum | Seed 61, and the restores below | Held |
 | The API contract | The tests of [its table](#the-api-contract), except those of timing | Held |
 | `lag_seconds`, `wait_for_ingest` | 5,094 and 734 queries of seeds 61 to 64. Two of six queue nodes dead for 95 s | Held |
@@ -583,7 +583,7 @@ It found no defect.
 | 1. Exactly once | The histories and their stored files; the procedures | Held |
 | 2. Committed snapshots, also for joins and through PostgreSQL | The histories' queries and listings; the procedures; the comparison with a model | Held |
 | 3. An explicit throttle | Each 429 of the histories had `Retry-After` and stored nothing | Held |
-| 3. Other tenants' latency and freshness | None in this round; see [isolation.md](../docs/isolation.md) and finding 48 | Not checked |
+| 3. Other tenants' latency and freshness | None in this round; see [docs/tenants.md](../docs/tenants.md#when-the-cluster-is-busy) and finding 48 | Not checked |
 | 4. No metadata quorum | The default schedule's loss of quorum; ingest during restores | Held |
 | `lag_seconds`, `wait_for_ingest` | The histories | Held |
 | A tenant reads only its own events; a revoked key is refused | Each event of the procedures named its tenant; 12 confirmed revocations; two recreated tenants | Held |

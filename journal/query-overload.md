@@ -6,7 +6,7 @@ With the pacer gone, workers had only fair queueing by tenant. Quiet panels miss
 
 All runs here are on 13 VMs of shared hosts: four workers of 4 cores, one object store with the `s3` profile, 250,000 events/s and 448 dashboards.
 Their network is a tunnel that uses the VMs' own cores and carried about 350 MB/s, so it saturates sooner than a real one. Figures are panel p99 in ms,
-calm → noisy, from **one run each**; a calm p99 varies by about 30 ms. [docs/isolation.md](../docs/isolation.md#measurements) has the repeated runs of the result.
+calm → noisy, from **one run each**; a calm p99 varies by about 30 ms. [The last section](#runs-on-13-vms) has the repeated runs of the result.
 
 ## One tenant, 32 scans
 

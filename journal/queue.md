@@ -101,7 +101,7 @@ nothing in the queue could help. It was wrong. A temporary build timed each grou
 
 A spike makes the backlog grow, the WAL takes new files, and their page cache is memory that the host has not supplied yet. The flusher then managed 100 MB/s,
 batches grew, and their buffers took more fresh pages. That is also why the stall came and went: a machine that has run the load before has cheap pages.
-The object store's reads got a limit of their own ([docs/object-store.md](../docs/object-store.md)). The metastore and the deduplicators write too little to show in these traces.
+The object store's reads got a limit of their own ([docs/formats/bucket.md](../docs/formats/bucket.md#requirements)). The metastore and the deduplicators write too little to show in these traces.
 
 | option | outcome |
 |---|---|

@@ -80,7 +80,7 @@ So large decodes wait for a second pool of the same size, which also bounds one 
 
 ## A second pass
 
-One gateway on one vCPU, with the other roles and the driver on three, a tmpfs, no compaction, 1,000 tenants, and one pair of blocks of 8-12 s. [docs/isolation.md](../docs/isolation.md#ingest) has the result.
+One gateway on one vCPU, with the other roles and the driver on three, a tmpfs, no compaction, 1,000 tenants, and one pair of blocks of 8-12 s. [The last section](#short-runs-on-one-busy-vm) has the result.
 **The same gateway's capacity was 430,000 to 840,000 events/s, depending on the host.** Goodput is relative to a capacity from half a minute earlier, so it moves by as much. Each figure is one run, and cells are goodput and the quiet p99.
 About 55 runs passed the check of stored events, so the four lost violations did not recur and remain untraced.
 

@@ -46,7 +46,7 @@ the swap. A crash loses up to 10 s of one worker's cost, which errs in the tenan
 
 ## Measurements
 
-The figures are in [the manual](../docs/usage.md#size-and-speed). The listing of all tenants over 400 days is the slowest by far, at 2 million source rows a second against 5 million for
+The figures are [below](#size-and-speed). The listing of all tenants over 400 days is the slowest by far, at 2 million source rows a second against 5 million for
 one month: each page of 16 MiB starts with a read of all 400 objects. Larger pages or monthly summaries would help. Invoices read one month, so neither was built.
 
 The reference workload (`zorvane bench --rate 800000 --dashboards 100 --duration 20s`, 32 cores) ran three times each with usage and rules disabled and enabled, in turn.

@@ -98,7 +98,7 @@ These runs predate the changes to the metastore's rejoin and to the replacement 
 
     zorvane bench --url GATEWAYS --failover --rate 600000 --duration 680s --freshness-probes 5 --no-compact --report-interval 10s --json
 
-The [recommended nodes](../docs/zones.md), with six queue nodes, six object stores and five metastore members, ran on 18 VMs of 2 cores, with TLS between them, object-store profile `s3`, and a tunnelled network without added delay. Each
+The [recommended nodes](../docs/deployment.md#4-start-the-nodes-with-systemd), with six queue nodes, six object stores and five metastore members, ran on 18 VMs of 2 cores, with TLS between them, object-store profile `s3`, and a tunnelled network without added delay. Each
 gateway had one core. The load is half of the 1.2 million events/s that a closed loop held for 3 minutes. The lost zone had two metastore
 members, and the driver could not reach it. Each column is one run, in which every event was stored once and no request was throttled.
 

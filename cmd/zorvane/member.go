@@ -71,7 +71,7 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 	for _, url := range f.Metastore.Endpoints {
 		if strings.HasPrefix(url, "http://") {
 			return fmt.Errorf("--metastore has %s: expected the https:// URLs of `zorvane metastore` members. "+
-				"An external etcd can lose commits, and is not supported: docs/metastore.md says how to move its data", url)
+				"An external etcd can lose commits, and is not supported: CHANGELOG.md says how to move its data", url)
 		}
 	}
 	return runNode(ctx, role, f.Node, func(n *node.Node) error {

@@ -1,5 +1,5 @@
 // Package fault runs the real binary under load and faults, records what clients send and receive, and checks the
-// record against query results and the stored files. docs/fault-testing.md describes its use.
+// record against query results and the stored files. docs/development.md describes its use.
 package fault
 
 import (

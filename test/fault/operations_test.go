@@ -87,7 +87,7 @@ func TestPartitionsDrainedBehindAGatewayWithAnOldView(t *testing.T) {
 	h.checkPromises()
 }
 
-// This follows docs/metastore.md, except that the writers and catalogs keep running, as they might by mistake.
+// This follows docs/recovery.md, except that the writers and catalogs keep running, as they might by mistake.
 func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	h := startHarness(t, options{})
 	others, err := h.driver.CreateTenants(t.Context(), "other", 1, map[string]any{"query_timeout": "10s"})

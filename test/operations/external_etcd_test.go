@@ -35,7 +35,7 @@ func (d *deployment) setEtcdCertificate(certificatePath, keyPath string) {
 	d.environment["METASTORE_CA_FILE"], d.environment["METASTORE_CERT_FILE"], d.environment["METASTORE_KEY_FILE"] = certificatePath, certificatePath, keyPath
 }
 
-// TestMoveFromAnExternalEtcd follows "Moving from an external etcd" in docs/metastore.md.
+// TestMoveFromAnExternalEtcd follows "Move from an external etcd" in CHANGELOG.md.
 func TestMoveFromAnExternalEtcd(t *testing.T) {
 	previousBinary := getPreviousBinary(t)
 	t.Parallel()

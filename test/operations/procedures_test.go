@@ -38,7 +38,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	load.finish()
 }
 
-// TestReplacingANodeOfEveryRoleUnderLoad follows "Adding and removing nodes" in docs/operations.md.
+// TestReplacingANodeOfEveryRoleUnderLoad follows "Add, replace or remove a node" in docs/operations.md.
 func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, map[string]string{"COMPACTION_INTERVAL": "5s"})

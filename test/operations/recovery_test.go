@@ -142,7 +142,7 @@ func TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored(t *testing.T) {
 	}
 }
 
-// TestRecoveryFromTheBucketAlone follows that section of docs/metastore.md.
+// TestRecoveryFromTheBucketAlone follows "Only the bucket is left" in docs/recovery.md.
 func TestRecoveryFromTheBucketAlone(t *testing.T) { testRecoveryFromTheBucket(t, false) }
 
 func TestRecoveryFromTheBucketAloneWithTheBulkPath(t *testing.T) { testRecoveryFromTheBucket(t, true) }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestRestoreCommandCanBeRepeatedAtEachStep follows "Restore" in docs/metastore.md, with a mistake or a fault before each step.
+// TestRestoreCommandCanBeRepeatedAtEachStep follows "Restore the metastore" in docs/recovery.md, with a mistake or a fault before each step.
 func TestRestoreCommandCanBeRepeatedAtEachStep(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, nil)

@@ -167,7 +167,7 @@ func (d *deployment) hasAppendedPointers() bool {
 
 var quickCollection = map[string]string{"GARBAGE_GRACE_PERIOD": "1s", "SWEEP_INTERVAL": "200ms"}
 
-// TestRestoreLosesNoAcknowledgedEvent follows "Restore" in docs/metastore.md, from the backup of the empty cluster.
+// TestRestoreLosesNoAcknowledgedEvent follows "Restore the metastore" in docs/recovery.md, from the backup of the empty cluster.
 func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) { testRestore(t, false) }
 
 func TestRestoreLosesNoEventOfTheBulkPath(t *testing.T) { testRestore(t, true) }

@@ -37,7 +37,7 @@ func (d *deployment) restartMachines() {
 	}
 }
 
-// TestSecretAndAdminTokenRotateUnderLoad follows "Rotating secrets" in docs/operations.md.
+// TestSecretAndAdminTokenRotateUnderLoad follows "Rotate secrets" in docs/operations.md.
 func TestSecretAndAdminTokenRotateUnderLoad(t *testing.T) {
 	t.Parallel()
 	const oldToken, newToken, newSecret = devclustertest.AdminToken, "the-new-admin-token", "the-new-cluster-secret"

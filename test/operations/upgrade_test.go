@@ -13,7 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/release"
 )
 
-// rollNodes follows "Upgrading" in docs/operations.md. An empty binary is this release.
+// rollNodes follows "Upgrade" in docs/operations.md. An empty binary is this release.
 func (d *deployment) rollNodes(binary string, names ...string) {
 	d.t.Helper()
 	d.binary = binary

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains the installation.
+# docs/deployment.md explains the installation.
 
 # The image of scripts/release.sh, in your registry. Required.
 image: ""
