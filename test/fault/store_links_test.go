@@ -99,13 +99,17 @@ func TestScanDoesNotKeepTheStoreThrottling(t *testing.T) {
 		})
 	}
 	h.startClients(scans...)
+	workers := h.listNames("query-worker")
 	countReads := func(result string) (count float64) {
-		for _, name := range h.listNames("query-worker") {
+		for _, name := range workers {
 			count += h.readMetric(fmt.Sprintf(`zorvane_object_store_requests_total{operation="get",result=%q}`, result), name)
 		}
 		return count
 	}
-	h.waitForMetric(`zorvane_object_store_requests_total{operation="get",result="throttled"}`, 50, h.listNames("query-worker")...)
+	h.waitForMetric(`zorvane_object_store_requests_total{operation="get",result="throttled"}`, 50, workers...)
+	// Each tenant may first send a burst of 128 reads from each worker, whatever its limit. Those are refused with and without the limit.
+	burstReadCount := float64(128 * len(clients[1:]) * len(workers))
+	h.waitForMetric(`zorvane_object_store_requests_total{operation="get",result="ok"}`, countReads("ok")+burstReadCount, workers...)
 	servedCount, throttledCount := -countReads("ok"), -countReads("throttled")
 	var latencies []time.Duration
 	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
