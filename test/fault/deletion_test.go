@@ -22,12 +22,13 @@ func TestCutOffNodesServeNoDeletedEventAfterTheReply(t *testing.T) {
 		return client.New(client.Config{URLs: []string{h.GetNode(gateway).URL}, Token: key.Secret, MaxAttempts: 1})
 	}
 	connected, cutOff := connect("gateway-0"), connect("gateway-1")
-	_, err = connected.Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"user": 1} {"user": 2} {"user": 3}`)})
+	_, err = h.Admin.WithToken(key.Secret).Ingest(t.Context(), client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"user": 1} {"user": 2} {"user": 3}`)})
 	require.NoError(t, err)
+	errWrongCount := errors.New("wrong count")
 	checkStaleCount := func(ctx context.Context, expected int) error {
 		response, err := cutOff.Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs", ReadOptions: api.ReadOptions{AllowStale: true}})
 		if err == nil && string(response.Rows[0][0]) != fmt.Sprint(expected) {
-			return fmt.Errorf("the count is %s: expected %d", response.Rows[0][0], expected)
+			return fmt.Errorf("%w: it is %s, expected %d", errWrongCount, response.Rows[0][0], expected)
 		}
 		return err
 	}
@@ -74,6 +75,10 @@ func TestCutOffNodesServeNoDeletedEventAfterTheReply(t *testing.T) {
 		_, err := connected.DeleteEvents(ctx, request)
 		return err
 	})
-	require.NoError(t, checkStaleCount(t.Context(), 2))
+	h.waitUntil("a stale query is answered", func(ctx context.Context) error {
+		err := checkStaleCount(ctx, 2)
+		require.NotErrorIs(t, err, errWrongCount) // A catalog that has not caught up may refuse it.
+		return err
+	})
 	h.checkPromises()
 }

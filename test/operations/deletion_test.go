@@ -58,17 +58,11 @@ func (a *account) waitForStage(id string, expected api.ErasureStage) {
 	})
 }
 
-// restartWithFailpoints kills nodes, and starts them with failpoints.
-func (d *deployment) restartWithFailpoints(failpoints string, names ...string) {
-	d.killNodes(names...)
+// spawnWithFailpoints does not wait until the nodes are ready, since a failpoint can end one first.
+func (d *deployment) spawnWithFailpoints(failpoints string, names ...string) {
 	d.environment["FAILPOINTS"] = failpoints
 	defer delete(d.environment, "FAILPOINTS")
-	for _, name := range names {
-		d.startNode(name)
-	}
-	for _, name := range names {
-		d.waitUntilReady(name)
-	}
+	d.spawnNodes(names...)
 }
 
 // keepSending sends events of a until the result is called.
@@ -110,7 +104,8 @@ func TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries(t *testing
 	})
 
 	// The compactor dies after its first upload, and the metastore right after the reply. The last request is still in the queue.
-	d.restartWithFailpoints("compactor/after-upload=exit", "compactor-0")
+	d.killNodes("compactor-0")
+	d.spawnWithFailpoints("compactor/after-upload=exit", "compactor-0")
 	requests = append(requests, a.sendMixedRequest(secret))
 	require.NotEmpty(t, storedfiles.ListFilesWithText(d.directory, secret))
 	deletionFlags := []string{"deletion", "create", "--key", a.key.Secret, "--where", "email = '" + secret + "'"}
@@ -125,11 +120,7 @@ func TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries(t *testing
 	d.runCommand("metastore-admin", "download-backup", backups[0], path)
 	d.startMetastore("--restore", path)
 	require.Contains(t, d.runCommand("metastore-admin", "finish-restore"), "no acknowledged event was lost")
-	d.environment["FAILPOINTS"] = "controller/before-deletion-end=exit"
-	for _, name := range restoreStoppedNodes {
-		d.startNode(name)
-	}
-	delete(d.environment, "FAILPOINTS")
+	d.spawnWithFailpoints("controller/before-deletion-end=exit", restoreStoppedNodes...)
 	waitUntil(t, "queries answer", func(ctx context.Context) error {
 		_, err := a.client.Query(ctx, api.QueryRequest{SQL: "SELECT 1 FROM logs"})
 		return err
