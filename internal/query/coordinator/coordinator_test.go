@@ -114,6 +114,12 @@ func runInSimulatedTime(t *testing.T, test func(t *testing.T)) {
 	})
 }
 
+// waitUntilMemoryIsReleased waits because another goroutine releases the memory of a result, after its query has returned.
+func waitUntilMemoryIsReleased(t *testing.T, cluster *coordinatortest.Cluster) {
+	t.Helper()
+	require.Eventually(t, func() bool { return cluster.SumQueryMemory() == 0 }, time.Minute, time.Millisecond)
+}
+
 func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, tinyFile, largeFile, mediumFile, tinyFile, 1, largeFile, mediumFile, tinyFile)
 	var requests []*queryclient.Request
@@ -146,7 +152,7 @@ func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
 				require.Equal(t, expected[request], actual, "%s with %d workers and %d cache bytes", request.Query.SQL, workerCount, cacheBytes)
 			}
 		}
-		require.Zero(t, cluster.SumQueryMemory())
+		waitUntilMemoryIsReleased(t, cluster)
 	}
 	compareAnswers(1, 0)
 	compareAnswers(2, 256<<20)

@@ -211,7 +211,7 @@ func TestPartitionedStagesKeepMixedKinds(t *testing.T) {
 		request.Query.DisabledRewrites = plan.PartitionInputs
 		require.Equal(t, string(runQuery(t, single, request).Result.Rows), string(actual.Result.Rows), "seed %d: %s", seed, request.Query.SQL)
 	}
-	require.Eventually(t, func() bool { return partitioned.SumQueryMemory() == 0 }, time.Minute, time.Millisecond)
+	waitUntilMemoryIsReleased(t, partitioned)
 }
 
 func TestGroupsThatExceedOneWorkerFitInTheShard(t *testing.T) {

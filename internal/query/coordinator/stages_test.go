@@ -140,7 +140,7 @@ func compareWithDuckDB(t *testing.T, queries []string) {
 			runQuery(t, cluster, newRequest("EXPLAIN "+sql))
 		}
 	}
-	require.Zero(t, cluster.SumQueryMemory())
+	waitUntilMemoryIsReleased(t, cluster)
 }
 
 func TestWholeEventsPassThroughStages(t *testing.T) {
@@ -208,5 +208,5 @@ func TestStagesHaveLimits(t *testing.T) {
 		_, err := cluster.Query(t.Context(), request)
 		requireErrorCode(t, err, apierror.Invalid, code)
 	}
-	require.Zero(t, cluster.SumQueryMemory())
+	waitUntilMemoryIsReleased(t, cluster)
 }
