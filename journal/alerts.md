@@ -68,6 +68,20 @@ encryption key, which is the likely cause, and was not examined.
 | One tenant's document key is unreadable when a gateway claims its shards | No rule of any tenant on that gateway was evaluated: a healthy tenant stayed in `no_data` for the 3 minutes of the test | The metastore's client returns encrypted values, and each tenant decodes its own queue of them. A waiting queue holds back the tenant's saved progress, so its windows are made up |
 | A window's query fails while the rule catches up | All other missed windows were skipped | Only `query_timeout` skips them |
 | A gateway's clock is wrong by an hour | Instances covered the wrong windows | The time is the median of the gateway's and the metastore members' clocks |
-| The object store is frozen for longer than `query_timeout` | The window is skipped. With the default of 5 minutes, a freeze of 72 s only delayed the firing | None. A repetition of the window would let one that is too heavy block all later ones. The coordinator would have to tell a stalled read from a long query |
+| The object store is frozen for longer than `query_timeout` | The window is skipped. With the default of 5 minutes, a freeze of 72 s only delayed the firing | [Below](#timeouts) |
 
 For the clock, the earlier of the gateway's and the coordinator's times was considered. It would let any query worker whose clock is behind move the windows into the past.
+
+## Timeouts
+
+A timeout can mean a query that is too heavy, whose repetition would block all later windows, or an outage, whose windows must be made up.
+
+| option | result |
+|---|---|
+| Repeat the window until it is 120 steps old | One heavy window, such as that of a burst, would suspend the rule for hours |
+| Try the present window, and go back if that succeeds | It can succeed during the outage, from caches or because it has no file |
+| Call the query stalled if no task has ended for a while | A task reports only its end, so one long task looks the same |
+| **Probe the object store after the timeout** | Built. If it does not answer, the coordinator reports an outage, and the window is repeated as in any other |
+
+The outage can end between the stall and the probe, so a window is skipped only after two timeouts in sequence. The second attempt starts after a probe that succeeded, so
+one outage cannot cause both. A rule that is always too slow still runs one query at a time, and goes on in the present after two. Clients' queries get no probe: their timeout stays prompt.

@@ -19,7 +19,6 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/alerting/notify/notifytest"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // alertWindow is both the range and the interval of the rules, so that each event is in one window, and a skipped window loses a firing.
@@ -176,12 +175,16 @@ func TestAlertsOfAGatewayThatReachesNoQueryWorker(t *testing.T) {
 		require.NoError(t, err)
 	}
 	h.waitUntil("every rule has fired", func(context.Context) error {
-		if count := len(receiver.List()); count != tenantCount {
-			return fmt.Errorf("the webhook has %d notifications", count)
+		keys := map[string]bool{} // A notification can be delivered more than once.
+		for _, n := range receiver.List() {
+			keys[n.Key] = true
+		}
+		if len(keys) != tenantCount {
+			return fmt.Errorf("the webhook has %d distinct notifications", len(keys))
 		}
 		return nil
 	})
-	require.Positive(t, h.readMetric("zorvane_alert_notifications_total", "gateway-0"))
+	h.waitForMetric("zorvane_alert_notifications_total", 1, "gateway-0")
 }
 
 // putErrorRule saves a rule whose query fails in a window that has a status that is not a number. It returns the client of a new tenant.
@@ -228,22 +231,20 @@ func TestFailedWindowDoesNotSkipTheOtherWindowsOfAnOutage(t *testing.T) {
 	require.Len(t, history.Instances, 1)
 }
 
-// A read waits for a frozen object store for longer than a short query_timeout. The rule cannot tell that from a query that is too heavy.
-func TestKnownBugFrozenObjectStoreSkipsAWindowWithAShortQueryTimeout(t *testing.T) {
+// A read waits for a frozen object store for longer than a short query_timeout.
+func TestFrozenObjectStoreSkipsNoWindowWithAShortQueryTimeout(t *testing.T) {
 	h := startHarness(t, options{})
 	owner := h.putErrorRule(map[string]any{"query_timeout": "3s"}, notifytest.Start(t))
 	firstEnd := time.Now().Add(5 * time.Second).Truncate(alertWindow).Add(alertWindow)
 	h.ingestStatus(owner, firstEnd.Add(-time.Second), "503")
 	require.NoError(t, owner.CallJSON(t.Context(), http.MethodPost, "/v1/query", map[string]any{"sql": "SELECT 1", "wait_for_ingest": true}, nil))
-	if !knownbugs.IsControl() {
-		resumeStores := h.pauseNodes(h.listNames("object-store")...)
-		time.Sleep(time.Until(firstEnd.Add(5 * time.Second)))
-		resumeStores()
-	}
+	resumeStores := h.pauseNodes(h.listNames("object-store")...)
+	time.Sleep(time.Until(firstEnd.Add(5 * time.Second)))
+	resumeStores()
 	h.waitForEvaluation(owner, firstEnd)
 	history, err := owner.GetAlertHistory(t.Context(), "errors")
 	require.NoError(t, err)
-	knownbugs.ReportResult(t, len(history.Instances) == 0, "the rule has fired %d times: expected once", len(history.Instances))
+	require.Len(t, history.Instances, 1)
 }
 
 func TestAlertsIgnoreTheWrongClockOfAGateway(t *testing.T) {

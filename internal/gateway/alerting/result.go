@@ -38,6 +38,7 @@ func (e *Evaluator) queryWindow(ctx context.Context, owner *tenant.Tenant, rule 
 	defer release()
 	response, err := e.runQuery(ctx, &queryclient.Request{
 		Tenant: *owner, AllowedTables: rule.KeyTables, Query: newQuery(&rule.AlertRule, end), MinSnapshot: minSnapshot, ReserveResponse: reserve,
+		ChecksStoreOnTimeout: true,
 	})
 	if err != nil {
 		return nil, err

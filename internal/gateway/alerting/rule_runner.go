@@ -157,7 +157,7 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 		}
 		var hasTimedOut, hasSkipped bool
 		if !r.retryUntilDone(ctx, func() (err error) {
-			hasTimedOut, err = r.evaluateWindow(ctx, rule, end, instant)
+			hasTimedOut, err = r.evaluateWindow(ctx, rule, end, instant, hasTimedOut)
 			return err
 		}) {
 			return
@@ -172,7 +172,10 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeAt time
 }
 
 // evaluateWindow makes one attempt at a window. It returns an error if the attempt should be repeated, and hasTimedOut if the query exceeds query_timeout.
-func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instant time.Time) (hasTimedOut bool, _ error) {
+//
+// The object store has answered after each timeout, but an outage of it may have ended just before. So a timeout is final only if the
+// previous attempt had one too.
+func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instant time.Time, hasPreviousTimedOut bool) (hasTimedOut bool, _ error) {
 	metrics := r.tenant.metrics
 	current, err := r.tenant.evaluateWindow(ctx, rule, end, instant)
 	if ctx.Err() != nil {
@@ -180,8 +183,11 @@ func (r *ruleRunner) evaluateWindow(ctx context.Context, rule *Rule, end, instan
 	}
 	if err != nil && !isTemporary(err) {
 		metrics.evaluations.WithLabelValues("error").Inc()
+		if hasTimedOut = apierror.HasCode(err, queryclient.CodeTimeout); hasTimedOut && !hasPreviousTimedOut {
+			return true, err
+		}
 		r.recordOutcome(ctx, func() { r.err = err })
-		return apierror.HasCode(err, queryclient.CodeTimeout), r.updateState(func(*State, int64) {})
+		return hasTimedOut, r.updateState(func(*State, int64) {})
 	}
 	var truncatedCount int
 	if err == nil {

@@ -129,6 +129,11 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 	defer cancel()
 	response, err = c.runQuery(queryCtx, request, state, progress)
 	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
+		if request.ChecksStoreOnTimeout {
+			if storeErr := c.dependencies.Worker.GetStore().CheckReadable(ctx); storeErr != nil {
+				return nil, apierror.New(apierror.Unavailable, worker.CodeStoreUnavailable, "the query reached its time limit of %v (query_timeout) while the object store did not answer", timeout)
+			}
+		}
 		return nil, apierror.New(apierror.Invalid, queryclient.CodeTimeout, "the query ran longer than its time limit of %v (query_timeout): narrow the time range", timeout)
 	}
 	return response, err

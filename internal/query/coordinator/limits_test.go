@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -76,6 +77,26 @@ func TestTimeLimit(t *testing.T) {
 		_, err := coordinatortest.NewCluster(storage, 3, defaultConfig).Query(t.Context(), request)
 		requireErrorCode(t, err, apierror.Invalid, queryclient.CodeTimeout)
 	})
+}
+
+func TestTimeoutIsAnOutageOnlyIfTheStoreDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	storage, _ := createStorage(t, tinyFile)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	request := newRequest(sumSQL)
+	request.Tenant.Limits.QueryTimeout, request.ChecksStoreOnTimeout = tenant.Duration(100*time.Millisecond), true
+	storage.SetHook(objstoretest.Freeze)
+	_, err := cluster.Query(t.Context(), request)
+	requireErrorCode(t, err, apierror.Unavailable, worker.CodeStoreUnavailable)
+
+	storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+		if name == objstore.AbsentObject {
+			return nil
+		}
+		return objstoretest.Freeze(ctx, operation, name)
+	})
+	_, err = cluster.Query(t.Context(), request)
+	requireErrorCode(t, err, apierror.Invalid, queryclient.CodeTimeout)
 }
 
 func TestMemoryLimit(t *testing.T) {

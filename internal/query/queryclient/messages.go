@@ -37,6 +37,9 @@ type Request struct {
 	// IsDeletionCount marks the count of a deletion's events. Its statement is not listed, and may have no subquery. With UntilSnapshot,
 	// it includes the events that later deletions hide.
 	IsDeletionCount bool `cbor:",omitempty"`
+	// ChecksStoreOnTimeout makes the coordinator probe the object store once query_timeout has passed. If the store does not
+	// answer, the error is an outage instead of CodeTimeout.
+	ChecksStoreOnTimeout bool `cbor:",omitempty"`
 	// AcceptsPartials asks the coordinator to compute partial results for OnProgress.
 	AcceptsPartials bool `cbor:",omitempty"`
 	// OnProgress, if not nil, is called periodically while the query runs, with a partial result if there is a new one. It may be

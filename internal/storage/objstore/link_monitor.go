@@ -128,6 +128,14 @@ func (s *Store) MonitorLinks(ctx context.Context, monitor LinkMonitor) {
 	}
 }
 
+// CheckReadable returns an error if so many endpoints do not answer within linkProbeTimeout that an object may have no readable copy.
+func (s *Store) CheckReadable(ctx context.Context) error {
+	if silent, cause := s.findSilentEndpoints(ctx, s.endpoints); s.isImpairedWithout(silent, true) {
+		return fmt.Errorf("%d of %d object stores do not answer: %w", len(silent), len(s.endpoints), cause)
+	}
+	return nil
+}
+
 // findSilentEndpoints returns those of endpoints that answer neither a probe nor any other request meanwhile, and one of their errors.
 func (s *Store) findSilentEndpoints(ctx context.Context, endpoints []*endpoint) (silent []*endpoint, cause error) {
 	start := int64(time.Since(processStart))
