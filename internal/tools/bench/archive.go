@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// archiveWindow stays within the default retention.
 	archiveWindow    = 29 * day
 	idSearchInterval = 5 * time.Second
+	// An ID is in every link of its file. maxSearchedLinks is about the number of files that a lookup opens in a full month without links.
+	maxSearchedLinks = 40
 )
 
 // archiveScan is a query over the whole archive. Its first column adds up to measure, unless that is measureCount.
@@ -37,6 +40,8 @@ type archive struct {
 	scans  sync.WaitGroup
 	// scanSamples has an element for each of archiveScans, once scans has ended.
 	scanSamples []sample
+	// searchReadCounts has the object reads of each ID search that was answered. tenant.mutex guards it.
+	searchReadCounts []int64
 }
 
 // getRate returns the events per second at which the archive's logs have the rows of a scan.
@@ -62,7 +67,7 @@ func (a *archive) runScans(ctx context.Context) {
 func (a *archive) runIDSearches(ctx context.Context, end time.Time) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	random, links := a.newRandom(), a.tenant.history[tenant.Logs]
+	random, links := a.newRandom(), selectSearchedLinks(a.tenant.history[tenant.Logs])
 	order := random.Perm(len(links))
 	for index, scheduled := 0, time.Now(); scheduled.Before(end) && retry.Sleep(ctx, time.Until(scheduled)); index, scheduled = index+1, scheduled.Add(idSearchInterval) {
 		id, expected := fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64()), int64(0)
@@ -77,9 +82,18 @@ func (a *archive) runIDSearches(ctx context.Context, end time.Time) {
 			response, err := a.query(ctx, a.pickGateway(), a.tenant, request)
 			if a.tenant.addSample(&a.tenant.searches, scheduled, err); err == nil {
 				a.checkCount(request.SQL, sumCounts(response), expected)
+				a.tenant.mutex.Lock()
+				defer a.tenant.mutex.Unlock()
+				a.searchReadCounts = append(a.searchReadCounts, response.Stats.ObjectReads)
 			}
 		})
 	}
+}
+
+// selectSearchedLinks returns those of links whose files have up to maxSearchedLinks, or else the fewest.
+func selectSearchedLinks(links []historyLink) []historyLink {
+	fewest := slices.MinFunc(links, func(a, b historyLink) int { return a.count - b.count }).count
+	return slices.DeleteFunc(slices.Clone(links), func(link historyLink) bool { return link.count > max(maxSearchedLinks, fewest) })
 }
 
 func (a *archive) checkCount(sql string, count, expected int64) {

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	judgedInterval = 10 * time.Second
 	// The gates of the archive's queries, in milliseconds.
 	maxIDSearchLatency, maxScanLatency = 5000, 60_000
+	// maxIDSearchReads is a target, which a search without a token index misses.
+	maxIDSearchReads = 1000
 )
 
 // judge returns the gates of every period for the quiet tenants, and those of the spike and the archive.
@@ -35,8 +38,12 @@ func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
 		if p.name != noQuorum {
 			addGate(p.name+": freshness p99, ms", freshness, promisedFreshness.Seconds()*1e3)
 		}
+		if alerts := newDistribution(r.alerts.samples, getOffset(p.start), getOffset(p.end)); alerts.Count > 0 {
+			addGate(p.name+": delay of alert rules p99, ms", alerts.P99, promisedFreshness.Seconds()*1e3)
+		}
 	}
 	start, end := r.periods[0].start, time.Now()
+	addGate("polls of alert rules in the state error", float64(newDistribution(r.alerts.samples, getOffset(start), getOffset(end)).FailureCount), 0)
 	checks = append(checks, newMinCheck("spike: accepted at first try, %", r.spiker.computeFirstTryPercentage(), minSpikeFirstTryPercentage).markAsGate())
 	addGate("spike: ingest p99, ms", r.Summarize([]*Tenant{r.spiker}, start, end).Ingest.P99, promisedIngest)
 	if r.archive == nil {
@@ -51,6 +58,9 @@ func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
 	searches := r.Summarize([]*Tenant{r.archive.tenant}, start, r.periods[1].end).Searches
 	addGate(fmt.Sprintf("slowest of %d ID searches, calm and beside the three failures, ms", searches.Count), searches.Max, maxIDSearchLatency)
 	addGate("failed ID searches", float64(searches.FailureCount), 0)
+	if readCounts := r.archive.searchReadCounts; len(readCounts) > 0 {
+		checks = append(checks, newMaxCheck("most object reads of an ID search", float64(slices.Max(readCounts)), maxIDSearchReads))
+	}
 	return checks
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -35,6 +36,7 @@ type disturbanceRun struct {
 	spiker *Tenant
 	// archive is nil in every driver but the first.
 	archive *archive
+	alerts  *alertMonitor
 	pool    *BodyPool
 	periods []judgedPeriod
 }
@@ -44,13 +46,17 @@ type judgedPeriod struct {
 	name string
 }
 
-func (d *Driver) newDisturbanceRun(ctx context.Context, target Target) (*disturbanceRun, error) {
+func (d *Driver) newDisturbanceRun(ctx context.Context, target Target, tenants []*Tenant) (*disturbanceRun, error) {
 	quota := int64(2*d.getSpikeRate()*float64(d.config.DriverCount)) + 1
 	spikers, err := d.CreateTenants(ctx, "spike", 1, map[string]any{"ingest_events_per_second": quota})
 	if target.DataDirectory == "" {
 		target.Nodes = nil
 	}
-	r := &disturbanceRun{Driver: d, target: target, spiker: spikers[0]}
+	r := &disturbanceRun{Driver: d, target: target, spiker: spikers[0], alerts: &alertMonitor{Driver: d}}
+	for _, board := range d.listDashboards(tenants, d.config.Dashboards) {
+		r.alerts.tenants = append(r.alerts.tenants, board.tenant)
+	}
+	r.alerts.tenants = slices.Compact(r.alerts.tenants)
 	if d.config.DriverIndex == 0 {
 		archives, archiveErr := d.CreateTenants(ctx, "archive", 1, nil)
 		r.archive, err = &archive{Driver: d, tenant: archives[0]}, errors.Join(err, archiveErr)
@@ -79,13 +85,17 @@ func (r *disturbanceRun) getDuration() time.Duration {
 	return time.Duration(len(r.listDisturbances())) * r.config.Disturbances
 }
 
-// run runs the periods from start on, and searches the archive for IDs throughout.
+// run saves the alert rules, and runs the periods from start on. It polls the rules and searches the archive for IDs throughout.
 func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
-	var searches sync.WaitGroup
-	defer searches.Wait()
+	if err := r.alerts.putRules(ctx); err != nil {
+		return fmt.Errorf("save the alert rules: %w", err)
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
 	retry.Sleep(ctx, time.Until(start))
+	background.Go(func() { r.alerts.pollRules(ctx, start.Add(r.getDuration())) })
 	if r.archive != nil {
-		searches.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
+		background.Go(func() { r.archive.runIDSearches(ctx, start.Add(r.getDuration())) })
 		defer r.archive.scans.Wait()
 	}
 	// The loss of quorum also delays what was sent in the interval before it.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,9 +43,13 @@ type historyLoader struct {
 	entries *directload.Loader
 	objects *objstore.Store
 	owners  map[*Tenant]tenant.Ref
+	// searchedTenant is nil, or the tenant whose logs get postings. The token indexes of other tables name their files as unread,
+	// since postings for every link would be 5% of the size that the links stand for.
+	searchedTenant *Tenant
 
-	mutex sync.Mutex
-	packs []*packmeta.Pack
+	mutex         sync.Mutex
+	packs         []*packmeta.Pack
+	packsByStream map[packmeta.Stream][]directload.IndexedPack
 }
 
 // loadHistory fills the window of each dashboard at its tenant's rate, and the archive unless that is nil.
@@ -60,7 +67,7 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 		windows[board.tenant] = max(windows[board.tenant], board.window)
 	}
 	if a != nil {
-		windows[a.tenant], rates[a.tenant] = archiveWindow, a.getRate()
+		windows[a.tenant], rates[a.tenant], loader.searchedTenant = archiveWindow, a.getRate(), a.tenant
 	}
 	for t := range windows {
 		owner, err := loader.store.GetTenant(ctx, t.ID)
@@ -93,8 +100,7 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 	fmt.Fprintf(progress, "committing %d links with %d events\n", len(loader.packs), eventCount)
 	// The loader must be the controller.
 	if target.DataDirectory == "" {
-		defer loader.entries.Resign()
-		if err := loader.entries.AddEntries(ctx, loader.packs); err != nil {
+		if err := loader.commitHistory(ctx, progress); err != nil {
 			return err
 		}
 		fmt.Fprintln(progress, "the history is committed: once every driver's is, link it on each object store and start the catalogs")
@@ -110,9 +116,8 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 	// The supervisor restarts the catalogs, which then load the entries.
 	catalogs := target.listNodeNames("catalog")
 	if err = target.signalNodes(catalogs, syscall.SIGSTOP); err == nil {
-		err = loader.entries.AddEntries(ctx, loader.packs)
+		err = loader.commitHistory(ctx, progress)
 	}
-	loader.entries.Resign()
 	if err := errors.Join(err, target.signalNodes(catalogs, syscall.SIGKILL)); err != nil {
 		return err
 	}
@@ -120,6 +125,40 @@ func (d *Driver) loadHistory(ctx context.Context, target Target, tenants []*Tena
 	_, err = d.admin.WithToken(tenants[0].Key).Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs"})
 	time.Sleep(time.Until(end))
 	return err
+}
+
+// commitHistory adds the entries of the links, and then their token indexes, which a controller would delete if they came first.
+// It waits until the catalogs are stopped, and they must stay so until it returns.
+func (l *historyLoader) commitHistory(ctx context.Context, progress io.Writer) error {
+	err := l.entries.AddEntries(ctx, l.packs)
+	if l.entries.Resign(); err != nil {
+		return err
+	}
+	start := time.Now()
+	var indexCount, fileCount, unreadCount, byteCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(adminConcurrency)
+	for stream, packs := range l.packsByStream {
+		group.Go(func() error {
+			slices.SortStableFunc(packs, func(a, b directload.IndexedPack) int {
+				return cmp.Compare(a.Segments[0].MinTime, b.Segments[0].MinTime)
+			})
+			headers, err := directload.StoreIndexes(ctx, l.objects, stream, packs)
+			for _, header := range headers {
+				indexCount.Add(1)
+				fileCount.Add(int64(len(header.Files)))
+				unreadCount.Add(int64(len(header.UnreadFiles)))
+				byteCount.Add(header.GetSize())
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("store the token indexes: %w", err)
+	}
+	fmt.Fprintf(progress, "stored %d token indexes of %d MB in %.0f s: %d links have postings, and %d are named as unread\n",
+		indexCount.Load(), byteCount.Load()/1e6, time.Since(start).Seconds(), fileCount.Load()-unreadCount.Load(), unreadCount.Load())
+	return nil
 }
 
 func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error) {
@@ -143,7 +182,7 @@ func newHistoryLoader(ctx context.Context, target Target) (*historyLoader, error
 		return nil, err
 	}
 	return &historyLoader{
-		store: store, entries: entries, objects: objects, owners: map[*Tenant]tenant.Ref{},
+		store: store, entries: entries, objects: objects, owners: map[*Tenant]tenant.Ref{}, packsByStream: map[packmeta.Stream][]directload.IndexedPack{},
 	}, nil
 }
 
@@ -158,17 +197,24 @@ func (l *historyLoader) addFile(ctx context.Context, file *historyFile, seed uin
 	if err != nil {
 		return err
 	}
-	var packs []*packmeta.Pack
-	for t, linkCount := range file.linkCounts {
-		for range linkCount {
-			pack := l.entries.NewPack(packmeta.Stream{Tenant: l.owners[t], Table: file.table}, info)
-			pack.Locations, packs = locations, append(packs, pack)
+	indexes := map[*Tenant]*directload.FileIndex{}
+	if file.table == tenant.Logs && file.linkCounts[l.searchedTenant] > 0 {
+		if indexes[l.searchedTenant], err = directload.BuildFileIndex(ctx, original, data); err != nil {
+			return err
 		}
 	}
-	packs[0].Object = original
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.packs = append(l.packs, packs...)
+	firstIndex := len(l.packs)
+	for t, linkCount := range file.linkCounts {
+		stream := packmeta.Stream{Tenant: l.owners[t], Table: file.table}
+		for range linkCount {
+			pack := l.entries.NewPack(stream, info)
+			pack.Locations, l.packs = locations, append(l.packs, pack)
+			l.packsByStream[stream] = append(l.packsByStream[stream], directload.IndexedPack{Pack: pack, Index: indexes[t]})
+		}
+	}
+	l.packs[firstIndex].Object = original
 	return nil
 }
 

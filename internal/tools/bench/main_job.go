@@ -66,7 +66,7 @@ func (j *mainJob) prepareTenants(ctx context.Context) (err error) {
 	}
 	var a *archive
 	if j.config.Disturbances > 0 {
-		if j.disturbances, err = j.newDisturbanceRun(ctx, j.target); err != nil {
+		if j.disturbances, err = j.newDisturbanceRun(ctx, j.target, j.tenants); err != nil {
 			return err
 		}
 		a = j.disturbances.archive
