@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 )
 
@@ -14,9 +17,14 @@ type lazyGroup struct {
 	query            *Query
 	itemCount, limit int
 	runItem          func(ctx context.Context, index int) error
+	// slots, if set, has a slot for each goroutine besides the caller's, and is shared with the tenant's other queries. The caller
+	// needs none, so a group makes progress whatever the holders wait for.
+	slots *fairqueue.Scheduler
 
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// slotCtx ends once every item has been taken. It is nil without slots.
+	slotCtx    context.Context
 	takenCount atomic.Int64
 	// startedCount is the number of goroutines besides the caller's that were asked for.
 	startedCount atomic.Int64
@@ -33,7 +41,12 @@ func (g *lazyGroup) runItems(parent context.Context, runItem func(ctx context.Co
 	g.ctx, g.cancel = context.WithCancelCause(parent)
 	defer g.cancel(nil)
 	g.runItem = runItem
-	g.takeItems()
+	stopWaiting := func() {}
+	if g.slots != nil {
+		g.slotCtx, stopWaiting = context.WithCancel(g.ctx)
+	}
+	g.takeItems(false)
+	stopWaiting()
 	if g.goroutines.Wait(); parent.Err() != nil {
 		return parent.Err()
 	}
@@ -50,18 +63,42 @@ func (g *lazyGroup) fillCPUSlots() {
 
 func (g *lazyGroup) raiseGoroutineCount(count int) {
 	for started := g.startedCount.Load(); started < int64(count) && g.takenCount.Load() < int64(g.itemCount); started = g.startedCount.Load() {
-		if g.startedCount.CompareAndSwap(started, int64(count)) {
-			for range min(count-int(started), g.itemCount-int(g.takenCount.Load())) {
-				g.goroutines.Go(func() {
-					tuning.GrowStack()
-					g.takeItems()
-				})
-			}
+		if !g.startedCount.CompareAndSwap(started, int64(count)) {
+			continue
+		}
+		addedCount := min(count-int(started), g.itemCount-int(g.takenCount.Load()))
+		if g.slots != nil {
+			g.goroutines.Go(func() { g.startGoroutinesInSlots(addedCount) })
+			return
+		}
+		for range addedCount {
+			g.goroutines.Go(func() {
+				tuning.GrowStack()
+				g.takeItems(false)
+			})
 		}
 	}
 }
 
-func (g *lazyGroup) takeItems() {
+// startGoroutinesInSlots keeps up to count goroutines running. Each starts only once it has a slot, so items wait without a stack.
+func (g *lazyGroup) startGoroutinesInSlots(count int) {
+	job, running := g.slots.NewRankedJob(g.query.tenant.ID, 1, &g.query.rank.value), semaphore.NewWeighted(int64(count))
+	for g.takenCount.Load() < int64(g.itemCount) && running.Acquire(g.slotCtx, 1) == nil {
+		slot, err := job.Acquire(g.slotCtx)
+		if err != nil {
+			return
+		}
+		g.goroutines.Go(func() {
+			defer running.Release(1)
+			defer slot.Release()
+			tuning.GrowStack()
+			g.takeItems(true)
+		})
+	}
+}
+
+// takeItems runs items until none is left or, if the goroutine holds a slot, until a group waits for one.
+func (g *lazyGroup) takeItems(holdsSlot bool) {
 	var err error
 	defer func() {
 		if err != nil {
@@ -74,6 +111,8 @@ func (g *lazyGroup) takeItems() {
 		if index >= g.itemCount {
 			return
 		}
-		err = g.runItem(g.ctx, index)
+		if err = g.runItem(g.ctx, index); holdsSlot && g.slots.CountWaiters() > 0 {
+			return
+		}
 	}
 }

@@ -175,6 +175,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	}
 	fileCount, _ := task.getParallelism()
 	group := q.newLazyGroup(len(task.Files), fileCount)
+	group.slots = q.getScanResources().files
 	err := group.runItems(ctx, func(ctx context.Context, position int) error {
 		file := new(task.Files[position])
 		file.Object = strings.Clone(file.Object) // It becomes part of cache keys.

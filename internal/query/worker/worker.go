@@ -46,6 +46,9 @@ const (
 	// two columns, a row group spends about 25 times as long waiting for the object store as computing.
 	scansPerCPUSlot = 32
 	maxTenantScans  = maxTenantReads
+	// maxTenantFiles is the number of files that one tenant has in progress, besides one for each task. It keeps all its reads busy.
+	// A file in progress holds a stack and a footer, which no memory limit counts, and which slow every tenant's garbage collection.
+	maxTenantFiles = maxTenantReads + maxTenantReads/3
 	// fillScansPerCPUSlot bounds the row groups that the fills of all tenants have in progress. More would only hold buffers.
 	fillScansPerCPUSlot = 2 * scansPerCPUSlot
 	// scanMemoryBytes is the memory assumed for the largest file that is read whole, and waitingScanBytes for a row group, most of which wait for reads.
@@ -97,12 +100,14 @@ type tenantState struct {
 // scanResources holds what a query keeps while it waits for a CPU slot. A tenant's refreshes have their own, so that they
 // never wait for its fills and other scans.
 type scanResources struct {
-	scans       *fairqueue.Scheduler
-	activeReads activeReads
+	files, scans *fairqueue.Scheduler
+	activeReads  activeReads
 }
 
 func newScanResources(scanSlotCount int) *scanResources {
-	return &scanResources{scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}}}
+	return &scanResources{
+		files: fairqueue.NewScheduler(maxTenantFiles), scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}},
+	}
 }
 
 // New returns a worker that reads from store.
