@@ -114,6 +114,38 @@ footer, stripe and row group. The slowest of 90 reads takes about 100 ms, so tha
 **A wrong guess:** that builds are bound by the CPU. A file took two reads in sequence, so small files were indexed at the speed of the round trips. They are now read 32 ahead, and 256 go into one build if they have at most 4 GiB.
 The 289,000 then took five minutes with the `s3` profile.
 
+## The backfill, and lookups without an index
+
+In [the run at a quarter of the size](quarter-size.md), three compactors indexed 21 files a second, on machines that were half idle. The files had about 230,000 events, so six jobs had the CPU for 140.
+
+**The wrong guess above held again, for files over 1 MiB.** Only smaller ones were read ahead. Each larger one waited for its footer and then for its first row group, and held a core's slot meanwhile. A build now keeps
+32 MiB of reads pending across files. `BenchmarkBuild` has such files and 50 ms for each read. One job, in files a second, in three alternating runs on 3 cores of a busy VM:
+
+| before | after |
+|---|---|
+| 6.4, 6.3, 6.3 | 21.2, 19.5, 20.2 |
+
+The second column is the speed of the decoding. Six jobs at the old rate make 38 files a second; the rest of the gap is probably their turns with the merges, which was not measured.
+
+**Lookups without an index accumulated.** A worker limited a tenant's reads, but started 64 goroutines for each task, and 24 tasks for each query. They waited for a read, each with its stack, and no memory limit counted them.
+
+| option | why not |
+|---|---|
+| Refuse a lookup over too many unindexed files | It is slow but right, and the only way to search while the index is built |
+| Fewer files for each task or query | One lookup alone needs 192 reads in progress, and 32 queries still multiply any such number |
+| A semaphore in each file's goroutine | The goroutines would wait there instead |
+| **A goroutine starts only once it has one of the tenant's 256 slots** (chosen) | |
+
+The slots go by the rank of the query, as reads do, so a short query passes the long ones. Each task's own goroutine needs none, so no holder can block another query. With 8 lookups of 1,500 files waiting for the store, a worker
+had 9,169 goroutines before and 713 after.
+
+## An indexed history for the main job
+
+Building the index of 74 billion linked events takes 14,000 CPU-s, and its postings would be 80 GB, which hard links cannot share: a page's checksum covers its object's name. So the driver decodes each generated file of the archive's logs once, and
+merges that file's postings once for each link, with the compactor's builder and merge. The other tables' links are named as unread files, which stops the backfill and excludes nothing. Their queries name no rare token, so postings would exclude nothing either.
+
+An ID is in every link of its file, which would be 239 to 1,912 for an old day at a quarter of the size. The searches therefore take IDs from files with up to 40 links, which is what a lookup opens in a real month. They still search all 29 days.
+
 ## The newest minutes
 
 The writers' files have no index, and row groups that are not full have no filter. At the largest tenant's rate they hold about 200 million events, which we expected to miss the gate. `experiments/measure_fresh_search.py` sends one

@@ -9,13 +9,8 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
-const (
-	// Up to maxReadAheadCount row groups, or maxReadAheadBytes, are read while an earlier one is decoded. One stream from the object
-	// store is slower than the decoding.
-	maxReadAheadCount, maxReadAheadBytes = 8, 32 << 20
-	// A file of up to maxSmallFileSize is read whole, up to maxReadAheadFiles before its turn.
-	maxSmallFileSize, maxReadAheadFiles = 1 << 20, 32
-)
+// maxSmallFileSize is the size up to which a file is read whole.
+const maxSmallFileSize = 1 << 20
 
 // fileReader reads the footer of a file, and then its row groups in order.
 type fileReader struct {
@@ -27,23 +22,31 @@ type fileReader struct {
 	tail   *pendingRead
 	footer *segment.Footer
 
-	// pending holds the reads of the next row groups, which have pendingBytes.
+	// The reads of the first startedCount row groups have started. pending holds those that were not taken, which have pendingBytes.
+	startedCount int
 	pending      []*pendingRead
 	pendingBytes int64
-	// previous is the result of the last readRowGroup, whose memory the next one reuses.
+	// previous is the result of the last takeRowGroup, whose memory the next read reuses.
 	previous []byte
 }
 
 type pendingRead struct {
 	data []byte
-	done chan error
+	// err is valid once done is closed.
+	err  error
+	done chan struct{}
+}
+
+func (p *pendingRead) waitForEnd() error {
+	<-p.done
+	return p.err
 }
 
 func (r *fileReader) isSmall() bool { return r.file.Size <= maxSmallFileSize }
 
 // startRead fills buffer from offset of the file in the background.
 func (r *fileReader) startRead(ctx context.Context, offset int64, buffer []byte) *pendingRead {
-	read := &pendingRead{data: buffer, done: make(chan error, 1)}
+	read := &pendingRead{data: buffer, done: make(chan struct{})}
 	go func() {
 		store, err := r.objects.WaitForReadShare(ctx, objstore.MaintenanceFlow)
 		if err == nil && r.location != "" {
@@ -51,7 +54,8 @@ func (r *fileReader) startRead(ctx context.Context, offset int64, buffer []byte)
 		} else if err == nil {
 			err = store.ReadInto(ctx, objstore.Object{Name: r.file.Object, Locations: r.file.Locations}, r.file.Offset+offset, buffer)
 		}
-		read.done <- err
+		read.err = err
+		close(read.done)
 	}()
 	return read
 }
@@ -67,25 +71,44 @@ func (r *fileReader) startTailRead(ctx context.Context) {
 	}
 }
 
+func (r *fileReader) hasTail() bool {
+	select {
+	case <-r.tail.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// readFooter does nothing once it has succeeded.
 func (r *fileReader) readFooter(ctx context.Context) (err error) {
 	r.startTailRead(ctx)
-	if err = <-r.tail.done; err == nil {
+	if err = r.tail.waitForEnd(); err == nil && r.footer == nil {
 		r.footer, err = segment.ParseFooter(r.tail.data, r.file.Size)
 	}
 	return err
 }
 
-// readRowGroup returns the bytes of a row group, which are valid until the next call. index is 0 at first, and rises by 1.
-func (r *fileReader) readRowGroup(ctx context.Context, index int) ([]byte, error) {
+func (r *fileReader) hasUnreadRowGroup() bool {
+	return !r.isSmall() && r.startedCount < len(r.footer.RowGroups)
+}
+
+// startRowGroupRead returns the size of the read. REQUIRES: r.hasUnreadRowGroup().
+func (r *fileReader) startRowGroupRead(ctx context.Context) int64 {
+	location := r.footer.RowGroups[r.startedCount].Range
+	read := r.startRead(ctx, location.Offset, slices.Grow(r.previous[:0], int(location.Size))[:location.Size])
+	r.pending, r.pendingBytes, r.previous = append(r.pending, read), r.pendingBytes+location.Size, nil
+	r.startedCount++
+	return location.Size
+}
+
+// takeRowGroup returns the bytes of a row group, which are valid until the next read starts. index is 0 at first, and rises by 1.
+// REQUIRES: its read has started.
+func (r *fileReader) takeRowGroup(index int) ([]byte, error) {
 	if r.isSmall() {
 		return r.footer.RowGroups[index].Range.Slice(r.tail.data), nil
 	}
-	for next := index + len(r.pending); next < len(r.footer.RowGroups) && len(r.pending) < maxReadAheadCount && r.pendingBytes < maxReadAheadBytes; next++ {
-		location := r.footer.RowGroups[next].Range
-		read := r.startRead(ctx, location.Offset, slices.Grow(r.previous[:0], int(location.Size))[:location.Size])
-		r.pending, r.pendingBytes, r.previous = append(r.pending, read), r.pendingBytes+location.Size, nil
-	}
 	read := r.pending[0]
 	r.pending, r.pendingBytes, r.previous = r.pending[1:], r.pendingBytes-int64(len(read.data)), read.data
-	return read.data, <-read.done
+	return read.data, read.waitForEnd()
 }

@@ -48,6 +48,8 @@ func (x *Indexer) BuildIndex(ctx context.Context, build *compactorclient.IndexBu
 		return nil, err
 	}
 	defer x.jobSlots.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	builder := new(tokenindex.Builder)
 	// The core is released after each file, so that a merge waits for seconds at most.
 	runOnCore := func(run func() error) error {
@@ -63,12 +65,7 @@ func (x *Indexer) BuildIndex(ctx context.Context, build *compactorclient.IndexBu
 		readers[index] = fileReader{objects: x.objects, file: &build.Files[index]}
 	}
 	for ; len(readers) > 0 && !builder.IsFull(); readers = readers[1:] {
-		for index := range min(len(readers), maxReadAheadFiles) {
-			if readers[index].isSmall() {
-				readers[index].startTailRead(ctx)
-			}
-		}
-		if err := runOnCore(func() error { return x.addFile(ctx, builder, &readers[0]) }); err != nil {
+		if err := runOnCore(func() error { return x.addFile(ctx, builder, readers) }); err != nil {
 			return nil, fmt.Errorf("index object %s: %w", readers[0].file.Object, err)
 		}
 		readers[0] = fileReader{}
@@ -81,13 +78,13 @@ func (x *Indexer) BuildIndex(ctx context.Context, build *compactorclient.IndexBu
 	return header, err
 }
 
-// addFile adds the file as unread if no copy of it is intact. It fails if the object store is unavailable.
-func (x *Indexer) addFile(ctx context.Context, builder *tokenindex.Builder, reader *fileReader) error {
-	file := reader.file
+// addFile adds the file of the first of readers, as unread if no copy of it is intact. It fails if the object store is unavailable.
+func (x *Indexer) addFile(ctx context.Context, builder *tokenindex.Builder, readers []fileReader) error {
+	file := readers[0].file
 	key := tokenindex.NewFileKey(file.Object, file.Offset)
-	err := addCopy(ctx, builder, key, reader)
+	err := addCopy(ctx, builder, key, readers)
 	for index := 0; index < len(file.Locations) && isUnreadable(err); index++ {
-		err = addCopy(ctx, builder, key, &fileReader{objects: x.objects, file: file, location: file.Locations[index]})
+		err = addCopy(ctx, builder, key, []fileReader{{objects: x.objects, file: file, location: file.Locations[index]}})
 	}
 	if !isUnreadable(err) {
 		return err
@@ -101,18 +98,21 @@ func isUnreadable(err error) bool {
 	return errors.Is(err, segment.ErrCorrupt) || tokenindex.IsLost(err)
 }
 
-func addCopy(ctx context.Context, builder *tokenindex.Builder, key tokenindex.FileKey, reader *fileReader) (err error) {
+// addCopy adds the copy that the first of readers reads, and starts the reads of the others.
+func addCopy(ctx context.Context, builder *tokenindex.Builder, key tokenindex.FileKey, readers []fileReader) (err error) {
 	defer func() {
 		if value := recover(); value != nil { // One tenant's data must not crash a compactor that works for all.
 			err = fmt.Errorf("%w: panic: %v\n%s", segment.ErrCorrupt, value, debug.Stack())
 		}
 	}()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if err := reader.readFooter(ctx); err != nil {
+	readAhead(ctx, readers)
+	if err := readers[0].readFooter(ctx); err != nil {
 		return err
 	}
-	return builder.AddFile(key, reader.footer, func(index int) ([]byte, error) { return reader.readRowGroup(ctx, index) })
+	return builder.AddFile(key, readers[0].footer, func(index int) ([]byte, error) {
+		readAhead(ctx, readers)
+		return readers[0].takeRowGroup(index)
+	})
 }
 
 // MergeIndexPart serves [compactorclient.MergeIndexProcedure].
