@@ -2,7 +2,7 @@ openapi: "3.0.3"
 info:
   title: Zorvane
   version: "1"
-  description: "The HTTP API of every gateway. The same port serves OTLP over gRPC, Elasticsearch's _bulk and the web UI, which this file does not describe."
+  description: "The HTTP API of every gateway, on --api-listen, over HTTP/1.1 and HTTP/2. The same port serves OTLP over gRPC, Elasticsearch's _bulk and the web UI, which this file does not describe."
 servers: [{url: "http://127.0.0.1:8420"}]
 security: [{APIKey: []}, {APIKeyAsPassword: []}]
 tags:
@@ -49,6 +49,9 @@ paths:
     post:
       operationId: ingest
       summary: "Store events, all or none. The decoded body has at most 32 MiB."
+      description: |
+        An undeclared table gets 404. Equal requests to two tables are both stored. docs/formats/input.md has the formats, and says which requests count as
+        retries.
       tags: [ingest]
       parameters:
         - {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/TableName"}}
@@ -149,6 +152,31 @@ paths:
     post:
       operationId: query
       summary: Run one SQL statement on one snapshot.
+      description: |
+        The body of this and every other query route is at most 1 MiB, and an unknown member gets 400. A parameter acts as the literal of its value, and a
+        $name without a value gets 400.
+        A client has one minute to receive the reply.
+
+        **Streaming.** With progress or partial_results, the reply is NDJSON. While the query runs, it has a line with "partial": true about every 400 ms. The
+        last line is the ordinary reply.
+        A query that fails before its first line gets an ordinary error reply. After that, the last line is a StreamError. A stream that ends with a partial
+        line has failed too.
+        The counts of files can start again after a worker's failure. A query that has all rows for its LIMIT ends before all files are done.
+
+        A partial result is the statement's answer over the files that are done, which are taken from the newest on. It includes every event within covered,
+        and some outside. So its counts are too low, and its rows may be absent from the final result.
+        There is no new partial result above 1 MiB, once the workers merge the groups, or for a statement with a join, a window function or an aggregating
+        subquery in FROM.
+
+        **Paging.** A query for events with ORDER BY _time has a next_cursor when it reaches its LIMIT. A cursor has less than 8 KiB and does not expire. It
+        gets invalid_cursor with another tenant, statement, params or time range.
+        Every event that was visible for the first page is returned exactly once. A later event is returned if it sorts after the cursor. now() keeps its
+        first value.
+
+        Paging also works with DISTINCT, UNION, joins, windows and subqueries. Each page computes those again on its own snapshot, so a row that new events
+        change counts as a new row.
+        Rows with the same sort key as a page's last row are a special case. If some are added or removed between two pages, that many can repeat or be
+        skipped. This happens only if the last row itself changed, vanished or has identical copies, or if over 10,000 were added.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
       responses:
@@ -164,6 +192,10 @@ paths:
     get:
       operationId: listTenantQueries
       summary: List the tenant's running and recent queries.
+      description: |
+        Covers every query route except tails. The history has the last 50 queries that succeeded within a second, and the last 50 others. It is in the memory
+        of the query workers, so a restart loses it, and it is shorter once a worker's tenants have 32 MiB of it.
+        A key that is limited to some tables lists only the queries of keys that are limited to some of those.
       tags: [query]
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/QueryList"}}}}
@@ -174,6 +206,8 @@ paths:
     post:
       operationId: listFields
       summary: List field names with their kinds and counts.
+      description: |
+        Returns up to 100,000 names, with exact counts. If there are more, it returns the most frequent ones and a warning.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FieldsRequest"}}}}
       responses:
@@ -196,6 +230,10 @@ paths:
     get:
       operationId: getTrace
       summary: Get the spans and logs of one trace.
+      description: |
+        Returns the matches of the search trace_id:ID, so the ID may have any spelling. The spans and the logs are each from their own snapshot. Above 100,000
+        of either, the reply has the earliest ones and a warning.
+        A key that may read only one of the two default tables gets only that one's events.
       tags: [query]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
@@ -203,9 +241,9 @@ paths:
         - {name: end, in: query, schema: {type: string, format: date-time, description: Exclusive upper bound of _time.}}
         - {name: spans_table, in: query, schema: {type: string, default: spans}}
         - {name: logs_table, in: query, schema: {type: string, default: logs}}
-        - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}}
+        - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}}
         - {name: min_snapshot, in: query, schema: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}}
-        - {name: wait_for_ingest, in: query, schema: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}}
+        - {name: wait_for_ingest, in: query, schema: {type: boolean, description: "Wait up to 20 s for a snapshot with every event that was acknowledged before, or answer 503."}}
         - {name: no_cache, in: query, schema: {type: boolean, description: Reuse no slice of an earlier query.}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TraceResponse"}}}}
@@ -216,6 +254,15 @@ paths:
     post:
       operationId: exportEvents
       summary: Stream events in the form that ingest accepts.
+      description: |
+        Streams any number of events in the order of _time, with the guarantee of paging. A page is shortened to about 64 MiB, or to fit the memory limit. A
+        client has one minute to receive each 100 events.
+        An error on the first page is an ordinary reply. If a later page keeps getting 429 or 503 for 30 s, the transfer is aborted, so that the client
+        reports it as incomplete: curl exits with 18.
+
+        HTTP/1.0 cannot mark a transfer as incomplete, so it gets 400. In nginx, set proxy_http_version 1.1. A client that must use HTTP/1.0 sets
+        allow_http_1_0, and checks that the last line ends in a newline, which that of a failed export never does.
+        So must an HTTP/1.0 client whose proxy forwards its request as HTTP/1.1, because the gateway cannot detect that.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}}
       responses:
@@ -231,6 +278,11 @@ paths:
     post:
       operationId: getContext
       summary: Get the events of one source around an event.
+      description: |
+        event is a row of SELECT *. The reply has the events of its source around it, in the order in which they were sent. before and after default to 50 and
+        are at most 5,000. The time range defaults to an hour each way.
+        source_fields defaults to the event's fields that name a pod, container, host, log file or service. The field filename is often the logger's own
+        source file, so it is a default only if it names a log and there is no other.
       tags: [query]
       requestBody:
         required: true
@@ -242,7 +294,7 @@ paths:
                 - type: object
                   properties:
                     event: {$ref: "#/components/schemas/Event"}
-                    occurrence: {type: integer, description: The index among identical events. -1 is the last.}
+                    occurrence: {type: integer, description: The index among identical events. 0 is the first and -1 the last.}
                     before: {type: integer}
                     after: {type: integer}
                     source_fields: {type: array, items: {type: string}}
@@ -266,6 +318,22 @@ paths:
     post:
       operationId: listPatterns
       summary: Group messages into patterns and compare two ranges.
+      description: |
+        Counts the first lines of the messages, or of field, with `<*>` for each word that varies. exact counts whole values instead. limit is at most 1,000.
+
+        - A number becomes `<*>`. That is any word that has a digit, is a hexadecimal ID, or names a weekday or month.
+        - An HTTP status, or up to three digits after status, code, errno or signal, is kept, unless over a tenth of the events have other numbers in its
+          position.
+        - Any other word is kept, unless its position has at least 8 different words, none of which is in a large share of the distinct lines.
+
+        Each event has one pattern, and a search for a pattern finds exactly the counted events. Sometimes `<*>` would also match the events of another
+        pattern, as `worker <*>` matches `worker crashed`. The pattern then has `<#>` for a number, and `<?>` for a number that is no code.
+
+        With a baseline range, patterns are ordered by growth: `(count + 0.5) / (baseline_count + 0.5)`. A subquery in where reads the range that is being
+        counted.
+        Counts are exact for any number of different lines, which takes further scans above 10,000. If over 10,000 lines have no pattern in common, the reply
+        covers the 10,000 that grew most, and has a warning.
+        A gateway merges the patterns of busy tenants in turn, on a quarter of its processors.
       tags: [query]
       requestBody:
         required: true
@@ -301,6 +369,9 @@ paths:
     post:
       operationId: listDifferences
       summary: List the values of fields that distinguish the selected events from a baseline.
+      description: |
+        The baseline defaults to the whole table in the selection's time range, and never includes a selected event. The counts are exact, but the conditions
+        are chosen from a sample. internal/query/difference/README.md has the method and its limits.
       tags: [query]
       requestBody:
         required: true
@@ -344,7 +415,25 @@ paths:
     post:
       operationId: getServiceMap
       summary: List the services of the spans, and the calls between them.
-      description: The table defaults to spans, and the time range to the last hour.
+      description: |
+        The table defaults to spans, and the time range to the last hour. where and search select the spans that are counted, and do not apply to their
+        parents. So service:cart gives all callers of cart.
+
+        - A service is the field service, or unknown.
+        - A request of a service is a span that has no parent, or has the kind server or consumer. For a service without such spans, every span is a request.
+        - A call is a span whose parent belongs to another service, and started at most a minute before the range. Its duration and status are the callee's.
+        - An error is a span whose status.code or status is error.
+        - p50_ms and p99_ms are quantiles of duration_ms of the successful requests, or of all if none succeeded.
+
+        The IDs may have any conventional name, but a parent and its children must spell them alike. The reply has a warning if over 5% of the parents are
+        missing, and has at most 500 services.
+
+        The counts of services are always exact. Those of calls are exact up to 50,000 spans with a parent. Above that, the parents of 50,000 spans are looked
+        up, and a call that is scaled from this sample is marked estimated.
+        Each service's failed spans and its other spans get equal shares of the sample, so a small service and rare errors stay exact. A rare caller of a busy
+        service can be missing.
+        Memory does not grow with the volume, but time does: about 0.4 s of CPU for a million spans, spread over the tenant's query workers. After
+        query_timeout, choose a shorter range.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FieldsRequest"}}}}
       responses:
@@ -356,6 +445,15 @@ paths:
     post:
       operationId: tailEvents
       summary: Get the events that became visible after a position.
+      description: |
+        The first call returns only a cursor. Each later call returns the events that became visible since, exactly once, whatever their _time. Keep the
+        filter and limit the same. To continue from a query, pass its stats.snapshot as after_snapshot.
+        A page of large events can be shorter than limit. A subquery in where reads all events from start to end at each call. A tenant's tails use at most
+        half of its query_concurrency, and up to 2,000 calls wait.
+
+        A cursor lasts at least 45 s from its reply, while the tail is less than an hour behind. If every catalog restarts, a tail may be behind by only the
+        metastore's --history-retention, or by 30 s if the metastore is full.
+        A restore ends all cursors. A raised retention that brings events back ends those of their table. An expired cursor gets 400 tail_position_expired.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TailRequest"}}}}
       responses:
@@ -458,6 +556,11 @@ paths:
     get:
       operationId: getUsage
       summary: "Get the limits, usage and shard of the key's tenant. Any scope will do."
+      description: |
+        Counters restart with their node, and count a retry again; /v1/usage/history has exact counts. lag_bytes includes other tenants' records in a shared
+        partition.
+        A key that is limited to some tables sees only those tables, but the counters cover the whole tenant. Each gateway takes 50 requests per second from a
+        tenant for usage, dashboards and alerts together.
       tags: [query]
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TenantStatus"}}}}
@@ -479,6 +582,11 @@ paths:
     get:
       operationId: listDashboards
       summary: List the dashboards.
+      description: |
+        Each gateway lists 4 MiB of a tenant's dashboards per second. Without a metastore quorum, they are read from any member, or the reply is 503 within 3
+        s.
+        A key that is limited to some tables does not list the dashboards, saved searches and alerts that name another table, and gets 403 when it reads,
+        saves or deletes one.
       tags: [dashboards]
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/DashboardList"}}}}
@@ -499,6 +607,9 @@ paths:
     put:
       operationId: putDashboard
       summary: Create or replace a dashboard.
+      description: |
+        A tenant can have 200 dashboards of 64 KiB each. A blank title, an unknown panel type or a syntax error in sql gets 400 invalid_dashboard, unless the
+        stored version already has that value. Variables and compare need cluster version 3.
       tags: [dashboards]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
@@ -543,6 +654,8 @@ paths:
     put:
       operationId: putSavedSearch
       summary: Create or replace a saved search.
+      description: |
+        A tenant can have 500 saved searches of 16 KiB each. They need cluster version 3.
       tags: [dashboards]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
@@ -695,6 +808,10 @@ paths:
     post:
       operationId: createOwnKey
       summary: Create a key that may do no more than the key of the request.
+      description: |
+        The new key has no other scope (403 missing_scope), no other table (table_forbidden) and no later expiry (key_outlives_creator) than the key of the
+        request. A tenant with 200 keys gets 400 too_many_keys.
+        Each gateway takes 2 changes per second from a tenant, after a burst of 100. The audit log has each change.
       tags: [settings]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/KeyRequest"}}}}
       responses:
@@ -706,6 +823,9 @@ paths:
     delete:
       operationId: revokeOwnKey
       summary: Revoke a key of the key's tenant.
+      description: |
+        Works like the administrative revocation. A key that is limited to some tables lists and revokes only the keys within those. Revoking a key does not
+        revoke the keys that it has created.
       tags: [settings]
       parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/MissingOK"}]
       responses:
@@ -726,6 +846,9 @@ paths:
     post:
       operationId: createDeletion
       summary: "Delete the events that match, or count them."
+      description: |
+        An event must match both where and search, and "where": "true" matches all. end is exclusive. Repeat the request after a 503 or a timeout, with the
+        same Idempotency-Key. internal/controller/erasure/README.md has the errors, stages and limits.
       tags: [settings]
       parameters: [{name: Idempotency-Key, in: header, schema: {type: string}, description: Equal requests with the same key make one deletion.}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeletionRequest"}}}}
@@ -768,6 +891,16 @@ paths:
     put:
       operationId: putTenant
       summary: Create a tenant or replace its limits. Omitted limits take their defaults, but only an explicit retention shortens the life of stored events.
+      description: |
+        A change takes effect within 5 s. Zero and unknown names are errors. A change of a retention or a declaration of a table succeeds once it is in the
+        backup.
+
+        limits.tables declares up to 32 tables, from cluster version 3 on. A name does not start with pg_. A table's retention is from 1 s to 400 days, and
+        has its own grace period after it is lowered.
+        A new table without a retention gets the tenant's current one, and keeps it when that changes. The tenant's retention applies to the built-in tables
+        that have none of their own.
+        No request removes a table: to empty one, lower its retention or delete its events. If a declaration is lost all the same, the table's events are
+        kept, and are visible once it is declared again.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}]
@@ -781,6 +914,8 @@ paths:
     patch:
       operationId: updateTenant
       summary: Change some limits of a tenant, and keep the others.
+      description: |
+        The change is atomic. The rules are those of PUT.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}]
@@ -804,6 +939,14 @@ paths:
     delete:
       operationId: deleteTenant
       summary: "Delete a tenant with its keys, dashboards and events."
+      description: |
+        Revokes the tenant's keys as the revocation of a key does.
+
+        A plain retry could delete a new tenant with the same ID. To make retries safe, GET the tenant first, and send its incarnation with missing_ok=true on
+        every attempt.
+
+        If that GET returns 404, a restore of the metastore could still bring the tenant back. To cover that case too, list the tenants. If the list has the
+        ID, send that tenant's incarnation. Otherwise send the list's max_incarnation.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}, {$ref: "#/components/parameters/MissingOK"}, {$ref: "#/components/parameters/Incarnation"}]
@@ -815,6 +958,15 @@ paths:
     post:
       operationId: createKey
       summary: Create an API key.
+      description: |
+        A new key works on every gateway at once. The cluster stores only its SHA-256 hash.
+
+        A tenant gets no key until the change log has the tenant. So its first key needs a controller and the object store, and gets 503 not_backed_up after 8
+        s without them. If all of a tenant's keys are from an earlier release, its next one counts as the first.
+
+        The tables of a limited key must exist. Any use of another table, also in a subquery or a join, gets 403 table_forbidden or the SQLSTATE 42501,
+        whether or not that table exists.
+        /v1/tables, /v1/usage/history and the PostgreSQL catalogs list only the key's tables.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters:
@@ -846,6 +998,18 @@ paths:
     delete:
       operationId: revokeKey
       summary: Revoke a key.
+      description: |
+        Returns once the change log has the revocation, and every gateway and query worker has saved it or 3 s have passed. Running queries and appends
+        finish, except exports and uploads that are still arriving.
+        The last 1,000 keys that a tenant has revoked cannot be created again from their hashes.
+
+        After 8 s without the change log, the reply is 503 not_backed_up: the revocation is in force, but a restore could undo it. Repeat the request until it
+        gets 200 or 404. With missing_ok, a repeat confirms the revocation again.
+
+        The reply, or the message of an error, lists the unconfirmed nodes. They accept the key until they reach a node that knows of the revocation, because
+        ingest continues without the metastore.
+        What such a gateway acknowledges after the revocation is withheld, and the status warns requests_withheld until it is released or discarded, or the
+        tenant's retention ends. The clocks of that gateway and of the one that revoked the key decide which requests came after. Earlier ones become visible as usual.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters:
@@ -860,6 +1024,8 @@ paths:
     post:
       operationId: releaseWithheldRequests
       summary: Store the requests that a cut-off gateway acknowledged after the key's revocation.
+      description: |
+        Stores a few hundred requests per second. If it is interrupted, call it again.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters:
@@ -1051,7 +1217,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    APIKey: {type: http, scheme: bearer}
+    APIKey: {type: http, scheme: bearer, description: "The scheme ApiKey, with the base64 of any:KEY, works too."}
     APIKeyAsPassword: {type: http, scheme: basic, description: Any user name.}
     AdminToken: {type: http, scheme: bearer}
   parameters:
@@ -1069,7 +1235,7 @@ components:
       in: header
       schema: {type: string}
       description: "Requests with the same key, table and decoded body are stored once."
-    Table: {name: Zorvane-Table, in: header, description: "The table that receives the events, in place of logs or spans.", schema: {$ref: "#/components/schemas/TableName"}}
+    Table: {name: Zorvane-Table, in: header, description: "The table that receives the events, in place of logs or spans. It works as gRPC metadata and for _bulk too.", schema: {$ref: "#/components/schemas/TableName"}}
     FirstAttempt:
       name: Zorvane-First-Attempt
       in: header
@@ -1156,9 +1322,9 @@ components:
         sql: {type: string, description: "One SELECT, EXPLAIN SELECT or DESCRIBE statement."}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
-        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
-        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
+        wait_for_ingest: {type: boolean, description: "Wait up to 20 s for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
@@ -1183,13 +1349,13 @@ components:
         id: {type: string, description: "The query's ID in /v1/queries, or that of the first if the reply took several."}
         snapshot: {type: integer, format: int64}
         stale: {type: boolean}
-        lag_seconds: {type: number, nullable: true, description: "The snapshot has every event that was acknowledged more than this long before the request. Null if unknown."}
+        lag_seconds: {type: number, nullable: true, description: "The snapshot has every event that was acknowledged more than this long before the request was sent. It is normally at most a second more than --flush-interval, and a millisecond with wait_for_ingest. It omits the time that the query took. Null if unknown, as after a restore or with a quarantined record. The web UI and the commands warn if it is null or above 30."}
         rows_scanned: {type: integer, format: int64}
         bytes_read: {type: integer, format: int64}
-        elapsed_ms: {type: number}
+        elapsed_ms: {type: number, description: "The time in the gateway, which includes queued_ms and throttled_ms."}
         queued_ms: {type: number, description: The wait for a query slot and for the admission of a scan.}
         throttled_ms: {type: number, description: The wait for query_read_bytes_per_second.}
-        cpu_ms: {type: number, description: The CPU time of scans and merges on all workers.}
+        cpu_ms: {type: number, description: "The CPU time of scans and merges on all workers, without that of network transfers."}
         files_scanned: {type: integer, format: int64}
         files_cached: {type: integer, format: int64, description: The slices of earlier queries that were reused.}
         object_reads: {type: integer, format: int64}
@@ -1261,9 +1427,9 @@ components:
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
-        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
-        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
+        wait_for_ingest: {type: boolean, description: "Wait up to 20 s for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldsResponse:
@@ -1289,9 +1455,9 @@ components:
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
-        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
-        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
+        wait_for_ingest: {type: boolean, description: "Wait up to 20 s for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldValuesResponse:
@@ -1374,9 +1540,9 @@ components:
         search: {type: string, description: Text in the syntax of search().}
         start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
-        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
-        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
+        wait_for_ingest: {type: boolean, description: "Wait up to 20 s for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Reuse no slice of an earlier query.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         newest_first: {type: boolean}
@@ -1393,7 +1559,7 @@ components:
         cursor: {type: string, description: The cursor of the previous reply.}
         after_snapshot: {type: integer, format: int64, description: Start after this snapshot. Ignored with a cursor.}
         limit: {type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000}
-        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one is not known within 100 ms.}
     TailResponse:
       type: object
       required: [events, cursor, has_more, stats]
@@ -1562,7 +1728,7 @@ components:
           description: "Tables by name. An update adds tables and changes the retentions that it has, and removes nothing."
           additionalProperties: {type: object, properties: {retention: {type: string, example: "9600h"}}}
     TableName: {type: string, pattern: "^[a-z][a-z0-9_]{0,62}$"}
-    KeyTables: {type: array, minItems: 1, items: {$ref: "#/components/schemas/TableName"}, description: "The only tables that the key may use. Without it, the key may use all."}
+    KeyTables: {type: array, minItems: 1, items: {$ref: "#/components/schemas/TableName"}, description: "The only tables that the key may use. Without it, the key may use all, including later ones."}
     Tenant:
       type: object
       required: [id, incarnation, limits]

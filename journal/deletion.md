@@ -2,7 +2,7 @@
 
 A tenant must be able to erase one person's events. Files are immutable, compaction replaces them at any time, and copies of an event are in the queue, payloads,
 quarantine, replaced packs, checkpoints and token indexes. The goal was one commit that hides the events, and a state `erased` that is true.
-[docs/deletion.md](../docs/deletion.md) has the behaviour, and [its format](../docs/formats/deletion.md) the invariants.
+[docs/deletion.md](../docs/privacy.md#delete-events) has the behaviour, and [its format](../docs/formats/deletion.md) the invariants.
 
 ## What hides the events
 

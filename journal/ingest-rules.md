@@ -39,4 +39,4 @@ finds each later match with a second expression that starts one character earlie
 The rules run inside the decode, whose CPU time is already charged to the tenant's share. A small request that uses 10 ms starts again as a large one, which yields.
 
 The test that compares drop rules with queries on a cluster found one difference: queries compare arrays after rewriting their optional escapes, and the first version of the
-rules did not. Both now call one function. The costs are in [the manual](../docs/rules.md#limits-and-cost).
+rules did not. Both now call one function. The costs are in [the manual](../internal/gateway/rules/README.md#limits-and-cost).

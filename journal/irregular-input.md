@@ -40,7 +40,7 @@ A time counts with and without `--time-field`. An object with two such arrays is
 A reply of another log store has only the members of its format, with rows of the right shape. Anything else is stored whole, which loses nothing.
 
 That rule guessed for `{"order":7,"items":[...]}`, and dropped `total` and `metadata` so that a grown export kept its digests. Both ended with [the contract for sources](resumable-upload.md).
-An object with both readings is now refused until `--records` decides; [the manual](../docs/cli.md#envelopes) has the table. An envelope is held in memory, up to 1 GiB, since streaming it lost the members after its array.
+An object with both readings is now refused until `--records` decides; [the manual](../docs/formats/input-files.md#envelopes) has the table. An envelope is held in memory, up to 1 GiB, since streaming it lost the members after its array.
 
 ## Thousands separators
 

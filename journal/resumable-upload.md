@@ -10,7 +10,7 @@ In a design review's 100 random file histories, with 11,419 lines, it stored 1,1
 
 ## The contract
 
-A source is a name and text that only grows, and [the user declares a new one](../docs/cli.md#running-it-again). The same histories, with `--if-changed=new` at each rotation, now have no missing,
+A source is a name and text that only grows, and [the user declares a new one](../docs/formats/input-files.md#running-it-again). The same histories, with `--if-changed=new` at each rotation, now have no missing,
 repeated or partial line; 206 of 806 runs exit with 1. A million entries, sent by 31 runs of which 30 were killed, were each stored once.
 
 | choice | rejected | why |

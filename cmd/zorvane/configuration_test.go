@@ -16,13 +16,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var shouldUpdate = flag.Bool("update", false, "rewrite docs/configuration.md")
+var shouldUpdate = flag.Bool("update", false, "rewrite the generated pages under docs/")
+
+const flagTableHeader = "| flag | default | meaning |\n|---|---|---|\n"
 
 const configurationPreamble = `# Configuration
 
 The flags of every role. Each flag has an environment variable: ` + "`--data-dir` is `ZORVANE_DATA_DIR`" + `. A flag overrides its variable,
 and a role ignores the variables of other roles. Pass secrets as variables, because other users can read a process's arguments.
-Lists are comma-separated. A change needs a restart of the node. [Tenants' limits](api.md#limits) change at run time.
+Lists are comma-separated. A change needs a restart of the node. [Tenants' limits](limits.md) change at run time.
 
 ` + "`go test ./cmd/zorvane -update`" + ` generates this page.
 `
@@ -37,13 +39,7 @@ func renderConfiguration(roles []*kong.Node) string {
 	rolesByRow, rowsByHeading := map[string][]string{}, map[string]string{}
 	for _, role := range roles {
 		for _, f := range role.Flags {
-			defaultValue := ""
-			if f.Required {
-				defaultValue = "required"
-			} else if f.Default != "" {
-				defaultValue = "`" + f.Default + "`"
-			}
-			row := fmt.Sprintf("| `--%s` | %s | %s |\n", f.Name, defaultValue, strings.ReplaceAll(f.Help, "|", `\|`))
+			row := renderFlagRow(f)
 			if rolesByRow[row] == nil {
 				rows = append(rows, row)
 			}
@@ -63,20 +59,38 @@ func renderConfiguration(roles []*kong.Node) string {
 	}
 	page := configurationPreamble
 	for _, heading := range headings {
-		page += "\n## " + heading + "\n\n| flag | default | meaning |\n|---|---|---|\n" + rowsByHeading[heading]
+		page += "\n## " + heading + "\n\n" + flagTableHeader + rowsByHeading[heading]
 	}
 	return page
 }
 
-func TestConfigurationReferenceIsCurrent(t *testing.T) {
-	const path = "../../docs/configuration.md"
-	expected := renderConfiguration(listRoles(t))
+// requireCurrentPage compares a generated page under docs/ with expected, after rewriting it if -update is set.
+func requireCurrentPage(t *testing.T, name, expected string) {
+	path := filepath.Join("../../docs", name)
 	if *shouldUpdate {
 		require.NoError(t, os.WriteFile(path, []byte(expected), 0o644))
 	}
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, string(actual), "run: go test ./cmd/zorvane -update")
+}
+
+// renderFlagRow returns the row of f in a table with the header flagTableHeader.
+func renderFlagRow(f *kong.Flag) string {
+	name, defaultValue := "`--"+f.Name+"`", ""
+	if f.Short != 0 {
+		name = fmt.Sprintf("`-%c`, %s", f.Short, name)
+	}
+	if f.Required {
+		defaultValue = "required"
+	} else if f.Default != "" {
+		defaultValue = "`" + f.Default + "`"
+	}
+	return fmt.Sprintf("| %s | %s | %s |\n", name, defaultValue, strings.ReplaceAll(f.Help, "|", `\|`))
+}
+
+func TestConfigurationReferenceIsCurrent(t *testing.T) {
+	requireCurrentPage(t, "configuration.md", renderConfiguration(listRoles(t)))
 }
 
 func TestEveryFlagHasTheDocumentedVariable(t *testing.T) {

@@ -42,37 +42,38 @@ const (
 
 // Limits holds a tenant's quotas, which apply to the whole cluster. In a stored tenant every numeric field is positive.
 type Limits struct {
-	// IngestEventsPerSecond is the refill rate of the event token bucket.
+	// IngestEventsPerSecond is the sustained rate of events. Above it, requests get 429.
 	IngestEventsPerSecond int64 `json:"ingest_events_per_second"`
-	// IngestBurstEvents is the capacity of the event token bucket.
+	// IngestBurstEvents is the number of events that may arrive at once. The default is 2 s of the event rate.
 	IngestBurstEvents int64 `json:"ingest_burst_events"`
-	// IngestBytesPerSecond limits request bodies, measured after decompression.
+	// IngestBytesPerSecond limits request bodies, measured after decompression. The default is 4 KiB times the event rate, and at least 1 MiB.
 	IngestBytesPerSecond int64 `json:"ingest_bytes_per_second"`
 	// RequireIdempotencyKey rejects ingest requests without an Idempotency-Key header.
 	RequireIdempotencyKey bool `json:"require_idempotency_key"`
-	// DeduplicateKeyless selects the requests without an Idempotency-Key header for which an equal body is a retry.
+	// DeduplicateKeyless selects the requests without an Idempotency-Key header for which an equal body is a retry:
+	// auto (those with a precise time or a span ID), always or never.
 	DeduplicateKeyless KeylessPolicy `json:"deduplicate_keyless"`
 	// EventIDField is the flattened name of the field that identifies an event across requests, or empty.
 	EventIDField string `json:"event_id_field"`
-	// IngestEventIDsPerSecond limits the events that have a value in EventIDField.
+	// IngestEventIDsPerSecond limits the events that have an event ID. Above it, content keys are omitted too.
 	IngestEventIDsPerSecond int64 `json:"ingest_event_ids_per_second"`
-	// IngestPath chooses between low latency and little traffic between zones.
+	// IngestPath chooses between low latency (inline) and little traffic between zones (bulk), or leaves that to the gateways (auto).
 	IngestPath IngestPath `json:"ingest_path"`
-	// QueryConcurrency is the number of queries that run at once.
+	// QueryConcurrency is the number of queries that run at once. About 8 times as many wait, for at most 30 s, and others get 429.
 	QueryConcurrency int `json:"query_concurrency"`
-	// QueryReadBytesPerSecond limits the bytes that queries read from files.
+	// QueryReadBytesPerSecond limits the bytes that queries read from files. Above it, they slow down.
 	QueryReadBytesPerSecond int64 `json:"query_read_bytes_per_second"`
 	// QueryMemoryBytes limits the memory of one query on one worker.
 	QueryMemoryBytes int64 `json:"query_memory_bytes"`
-	// QueryTimeout limits the duration of one query.
+	// QueryTimeout limits the duration of one query, without its waits for a slot and for ingest.
 	QueryTimeout Duration `json:"query_timeout"`
 	// Weight is the tenant's share of a saturated resource, relative to other tenants.
 	Weight float64 `json:"weight"`
 	// ClusterBy names the string fields, separated by commas, by which compaction groups events. If it is empty, they are learned.
 	ClusterBy string `json:"cluster_by"`
-	// Retention is how long an event is kept after it was received, unless its table is in Tables.
+	// Retention is how long an event is kept after it was received, unless its table has a retention of its own.
 	Retention Duration `json:"retention"`
-	// Tables declares tables. An update adds to it, by [DeclaredTables.Merge].
+	// Tables declares further tables, and the retention of any table. An update keeps the tables that it omits.
 	Tables DeclaredTables `json:"tables,omitempty"`
 }
 

@@ -133,6 +133,7 @@ func init() {
 	registerStringFunctions()
 	registerPatternFunctions()
 	registerSearchFunctions()
+	registerLogPatternFunctions()
 	registerTimeFunctions()
 	registerTimeParts()
 	registerTimeZoneFunctions()

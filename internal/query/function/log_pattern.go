@@ -10,7 +10,7 @@ import (
 // MatchLogPattern is true if the text of its subject has the pattern in its second argument.
 const MatchLogPattern = "match log pattern"
 
-func init() {
+func registerLogPatternFunctions() {
 	// The optional argument has one pattern per line. A line that matches exactly one of them yields that pattern.
 	register("log_pattern", Function{Signature: "s|s", prepare: func(kernel *Kernel, a []value.Value) error {
 		var index *pattern.Index

@@ -1,5 +1,5 @@
 // Package eventtime finds the time of an event: in a value, among the fields of an object, or in a line of text.
-// docs/ingest.md specifies the rules, and journal/event-time.md has the reasons for them.
+// docs/formats/input.md specifies the rules, and journal/event-time.md has the reasons for them.
 package eventtime
 
 import (

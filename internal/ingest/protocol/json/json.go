@@ -1,5 +1,5 @@
 // Package json decodes JSON, CSV and plain-text ingest requests in a single pass,
-// straight into columns. docs/ingest.md specifies the formats, and
+// straight into columns. docs/formats/input.md specifies the formats, and
 // journal/parsing.md has the measurements behind the design.
 package json
 

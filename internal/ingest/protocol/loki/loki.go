@@ -1,5 +1,5 @@
 // Package loki decodes Loki push requests, in protobuf and JSON.
-// docs/ingest.md specifies the field names.
+// docs/formats/input.md specifies the field names.
 package loki
 
 import (

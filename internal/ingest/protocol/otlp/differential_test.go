@@ -27,7 +27,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// The functions up to convertRequest implement docs/ingest.md on the generated messages.
+// The functions up to convertRequest implement docs/formats/input.md on the generated messages.
 
 func convertValue(value *commonpb.AnyValue) any {
 	switch value := value.GetValue().(type) {

@@ -1,5 +1,5 @@
 // Package otlp decodes OpenTelemetry log and trace export requests, in protobuf
-// and JSON. docs/ingest.md specifies the field names.
+// and JSON. docs/formats/input.md specifies the field names.
 package otlp
 
 import (
