@@ -46,6 +46,8 @@ type execution struct {
 	id string
 	// isRepeated keeps each task on the worker of its files, so that the panels of a dashboard share their reads.
 	isRepeated bool
+	// isFill is set for a scan of slices that is no refresh.
+	isFill bool
 	// shard lists the tenant's workers, of which the first healthyCount get tasks. Worker indexes refer to it.
 	shard        []routing.Node
 	healthyCount int
@@ -116,7 +118,11 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	e.dueTime = worker.ComputeDueTime(rowCount)
 	// The listing answers most of such a count, which is faster than its slices would be.
 	isRefresh := e.countsListedRows(listing.Files) && seed.Bypass()
-	e.query.SetPriority(e.dueTime, isRefresh)
+	if e.query.SetPriority(e.dueTime, isRefresh); !isRefresh {
+		if err := e.checkRedirect(rowCount); err != nil {
+			return nil, err
+		}
+	}
 	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files) {
 		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {

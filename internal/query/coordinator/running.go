@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -109,7 +110,7 @@ func (c *Coordinator) Query(parent context.Context, request *queryclient.Request
 		status.Progress.FilesDone, status.Progress.RowsDone = status.Progress.FilesTotal, status.Progress.RowsTotal
 	case errors.Is(context.Cause(ctx), errCancelled):
 		status.State, err = api.QueryCancelled, errCancelled
-	case parent.Err() != nil:
+	case parent.Err() != nil, errors.Is(err, routing.ErrRedirected):
 		status.State = api.QueryCancelled
 	default:
 		failure := apierror.From(err)

@@ -7,7 +7,8 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 )
 
-// A batch starts once no update of its table is preparing a step, or after the delay of its kind.
+// A batch starts once no update of its table is preparing a step, or after the delay of its kind. That of a fillGroup waits for
+// the members of the group, however long they take, and for no others.
 const (
 	maxRefreshGatherDelay, maxFillGatherDelay = 5 * time.Millisecond, 500 * time.Millisecond
 	// firstStepDelay lets the other panels of a new dashboard arrive. One that misses the first step reads all files again.
@@ -26,19 +27,23 @@ type tableScans struct {
 	// preparingCount is the number of clients between two steps, plus the jobs that were announced and not yet submitted.
 	preparingCount int
 	batches        map[batchKey]*scanBatch
+	groups         []*fillGroup
 }
 
 // batchKey is equal for jobs that may share a scan. Listings of different epochs can hide different rows of one file.
 type batchKey struct {
 	epoch                  int64
 	isRefresh, noReadCache bool
+	// group is nil for a refresh and for a first step.
+	group *fillGroup
 }
 
 type scanBatch struct {
 	jobs []*sharedJob
 	// mayStart is false during firstStepDelay.
 	mayStart bool
-	timer    *time.Timer
+	// timer is nil for the batch of a group.
+	timer *time.Timer
 }
 
 // gatherClient is one update. Each of its steps calls announceJobs, and then submitJob and finishJobs for each job.
@@ -48,6 +53,14 @@ type gatherClient struct {
 	table     *tableScans
 	// unfinishedCount is the number of jobs of the current step that are not finished.
 	unfinishedCount int
+	// group is nil unless the update is a fill of several steps.
+	group *fillGroup
+}
+
+func (c *gatherClient) addPreparingLocked(count int) {
+	if c.table.preparingCount += count; c.group != nil {
+		c.group.preparingCount += count
+	}
 }
 
 func (g *scanGatherer) openClient(tableName string) *gatherClient {
@@ -68,11 +81,13 @@ func (g *scanGatherer) openClient(tableName string) *gatherClient {
 func (c *gatherClient) update(change func()) {
 	c.gatherer.mutex.Lock()
 	defer c.gatherer.mutex.Unlock()
-	if change(); c.table.preparingCount > 0 {
-		return
-	}
+	change()
 	for key, batch := range c.table.batches {
-		if batch.mayStart {
+		preparingCount := c.table.preparingCount
+		if key.group != nil {
+			preparingCount = key.group.preparingCount
+		}
+		if batch.mayStart && preparingCount == 0 {
 			c.table.startBatchLocked(key, batch)
 		}
 	}
@@ -84,7 +99,10 @@ func (t *tableScans) startBatchLocked(key batchKey, batch *scanBatch) {
 		return
 	}
 	delete(t.batches, key)
-	if batch.timer.Stop(); len(batch.jobs) == 1 {
+	if batch.timer != nil {
+		batch.timer.Stop()
+	}
+	if len(batch.jobs) == 1 {
 		close(batch.jobs[0].done)
 		return
 	}
@@ -97,7 +115,8 @@ func (t *tableScans) startBatchLocked(key batchKey, batch *scanBatch) {
 // close ends the client. REQUIRES: all its jobs are finished.
 func (c *gatherClient) close() {
 	c.update(func() {
-		c.table.preparingCount--
+		c.addPreparingLocked(-1)
+		c.leaveGroupLocked()
 		if c.table.clientCount--; c.table.clientCount == 0 {
 			delete(c.gatherer.tables, c.tableName)
 		}
@@ -106,16 +125,22 @@ func (c *gatherClient) close() {
 
 // announceJobs starts a step. REQUIRES: count is positive.
 func (c *gatherClient) announceJobs(count int) {
-	c.update(func() { c.table.preparingCount, c.unfinishedCount = c.table.preparingCount+count-1, count })
+	c.update(func() {
+		c.addPreparingLocked(count - 1)
+		c.unfinishedCount = count
+	})
 }
 
 // submitJob adds job to a batch, unless it has no files.
 func (c *gatherClient) submitJob(job *sharedJob) {
 	key := batchKey{epoch: job.Epoch, isRefresh: job.IsRefresh, noReadCache: job.request.NoReadCache}
 	c.update(func() {
-		if c.table.preparingCount--; len(job.Files) == 0 {
+		if c.addPreparingLocked(-1); len(job.Files) == 0 {
 			close(job.done)
 			return
+		}
+		if !job.IsRefresh && !job.IsFirstStep {
+			key.group = c.group
 		}
 		if c.table.batches[key] == nil {
 			c.table.batches[key] = c.newBatchLocked(key, job.IsFirstStep)
@@ -126,7 +151,9 @@ func (c *gatherClient) submitJob(job *sharedJob) {
 
 func (c *gatherClient) newBatchLocked(key batchKey, isFirstStep bool) *scanBatch {
 	batch, maxDelay := &scanBatch{mayStart: !isFirstStep}, maxFillGatherDelay
-	if key.isRefresh {
+	if key.group != nil {
+		return batch
+	} else if key.isRefresh {
 		maxDelay = maxRefreshGatherDelay
 	}
 	if isFirstStep {
@@ -145,7 +172,7 @@ func (g *scanGatherer) finishJobs(jobs ...*sharedJob) {
 		if client := job.client; !job.isFinished {
 			job.isFinished = true
 			if client.unfinishedCount--; client.unfinishedCount == 0 {
-				client.table.preparingCount++
+				client.addPreparingLocked(1)
 			}
 		}
 	}

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// fallbackCostFactor lets a fill that the tenant's first coordinator probably runs too use little besides idle capacity.
-	fallbackCostFactor = 64
 	// refreshLead puts a refresh that is too long to be interactive before all fills and scans of its tenant.
 	refreshLead = 24 * time.Hour
 	// refreshShardFactor gives a refresh, for which a client waits every time, more workers than a scan of as many bytes.
@@ -51,8 +49,23 @@ func (s *sliceScanner) Close() {
 	}
 }
 
+// ChooseStepStart implements timeslice.Scanner.
+func (s *sliceScanner) ChooseStepStart(ctx context.Context, proposal timeslice.StepProposal) (int64, error) {
+	if s.client == nil {
+		return proposal.Start, nil
+	}
+	return s.client.chooseStepStart(ctx, proposal)
+}
+
 // Scan implements timeslice.Scanner.
 func (s *sliceScanner) Scan(ctx context.Context, jobs []timeslice.Job) ([]timeslice.JobResult, error) {
+	for _, job := range jobs {
+		if !job.IsRefresh && !job.IsDivision {
+			if err := s.template.checkRedirect(job.RowCount); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if s.client != nil {
 		s.client.announceJobs(len(jobs))
 	}
@@ -118,7 +131,7 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 
 // scanSlices scans files, of which it takes ownership, and returns the result of exec.Executor.EncodeSlices.
 func (e *execution) scanSlices(ctx context.Context, files []catalogclient.File, isRefresh bool) (scanned [][]queryresult.Slice, err error) {
-	if e.dueTime = worker.ComputeDueTime(e.estimateRowCount(files)); isRefresh {
+	if e.dueTime, e.isFill = worker.ComputeDueTime(e.estimateRowCount(files)), !isRefresh; isRefresh {
 		e.dueTime -= int64(refreshLead)
 		e.tenant.updateShardSize(refreshShardFactor * sumSizes(files))
 	}
@@ -146,9 +159,6 @@ func admitJobs(ctx context.Context, jobs []*sharedJob) (release func(), err erro
 	c := e.coordinator
 	wait := func() (err error) {
 		cost := float64(rowCount) / cmp.Or(e.request.Tenant.Limits.Weight, 1)
-		if e.isFallback() {
-			cost *= fallbackCostFactor
-		}
 		release, err = c.tenants.fills.admit(ctx, c.dependencies.Worker.GetCPUSlotCount(), &e.tenant.fills, cost)
 		return err
 	}

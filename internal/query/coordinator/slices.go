@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
@@ -11,7 +10,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
-	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
@@ -24,7 +22,8 @@ func (c *Coordinator) KeepCheckpoints(ctx context.Context) { c.slices.Run(ctx) }
 // openWindow sets e.window, once. It stays nil if the query bypasses slices. isOnlyScan is set if e.plan is the whole statement.
 func (e *execution) openWindow(ctx context.Context, isOnlyScan bool) {
 	if request := e.request; !e.bypassesSlices && !request.NoCache && !request.IsTail && request.AfterSnapshot == 0 && request.UntilSnapshot == 0 && e.window == nil {
-		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, timeslice.OpenOptions{MayBePanel: isOnlyScan && !request.IsPaired, IsFallback: e.isFallback()})
+		_, isFallback := e.findPreferredWorker()
+		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, timeslice.OpenOptions{MayBePanel: isOnlyScan && !request.IsPaired, IsFallback: isFallback})
 	}
 }
 
@@ -108,15 +107,6 @@ func (e *execution) newSliceRequest(ctx context.Context, snapshot int64) timesli
 		request.Preview = func(covered plan.TimeRange, partials []queryresult.Partial) { e.previewSlices(ctx, covered, partials) }
 	}
 	return request
-}
-
-// isFallback reports whether another available worker precedes this node in the tenant's shard. Gateways then send its queries
-// here only while that one answers their probes late.
-func (e *execution) isFallback() bool {
-	dependencies := &e.coordinator.dependencies
-	shard := dependencies.Router.SelectShard(e.request.Tenant.Ref(), routing.MinShardSize)
-	index := slices.IndexFunc(shard, routing.Node.IsAvailable)
-	return index >= 0 && shard[index].Name != dependencies.Name
 }
 
 // previewSlices publishes the answer over covered. An expression may fail over some of the rows only, so it ignores errors.

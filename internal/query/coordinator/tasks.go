@@ -193,7 +193,11 @@ func (e *execution) callWorker(ctx context.Context, workerIndex int, outcome *ta
 	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {
 		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
 	}
-	accepted, err := routing.Call(ctx, e.coordinator.dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (taskOutcome, error) {
+	call := routing.Call[taskOutcome]
+	if e.isFill {
+		call = routing.CallForThroughput[taskOutcome]
+	}
+	accepted, err := call(ctx, e.coordinator.dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (taskOutcome, error) {
 		if node.Name != candidates[0].Name {
 			e.coordinator.metrics.movedTasks.Inc()
 		}

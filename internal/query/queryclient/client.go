@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"math"
+	"math/bits"
 	"net"
 	"net/url"
 	"os"
@@ -86,12 +87,21 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 	}
 	request = new(*request)
 	request.ID = rand.Text()
-	var attemptCount atomic.Int32
+	// Bit i of redirectedAttempts is set once attempt i, counted from 0, has been redirected.
+	var attemptCount, redirectedAttempts atomic.Uint32
 	response, err := routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
-		if attempt := attemptCount.Add(1); request.OnProgress != nil {
-			go c.pollProgress(ctx, node, request, func() bool { return attemptCount.Load() == attempt })
+		attempt, sent := attemptCount.Add(1)-1, new(*request)
+		if request.OnProgress != nil {
+			go c.pollProgress(ctx, node, request, func() bool {
+				return bits.OnesCount32(redirectedAttempts.Load()>>(attempt+1)) == int(attemptCount.Load()-attempt-1)
+			})
 		}
-		return c.SendQuery(ctx, node, request)
+		sent.AcceptsRedirect = redirectedAttempts.Load() == 0
+		response, err := c.SendQuery(ctx, node, sent)
+		if apierror.HasCode(err, routing.CodeRedirected) {
+			redirectedAttempts.Or(1 << attempt)
+		}
+		return response, err
 	})
 	if err == nil {
 		response.ID = request.ID

@@ -29,6 +29,8 @@ type Request struct {
 	WaitForIngest bool
 	// IsPaired reports that the caller sends a second query at the same time, which can share the read of the snapshot.
 	IsPaired bool
+	// AcceptsRedirect lets a worker that is not the first of the tenant's shard return routing.ErrRedirected. Client sets it.
+	AcceptsRedirect bool `cbor:",omitempty"`
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -11,6 +12,12 @@ import (
 
 // CodeNoWorker is the code of the error for a call that no worker of the shard answered.
 const CodeNoWorker = "query_worker_unavailable"
+
+// CodeRedirected is the code of ErrRedirected.
+const CodeRedirected = "query_redirected"
+
+// ErrRedirected is a worker's refusal to repeat long work of the first available worker of the shard, which still answers it.
+var ErrRedirected = apierror.New(apierror.Unavailable, CodeRedirected, "the tenant's first query worker still responds")
 
 const (
 	// MaxAttempts is the number of workers that one call tries.
@@ -31,7 +38,19 @@ const (
 //
 // After a failed probe the earlier attempt keeps running, since the worker may only be overloaded.
 // Exactly one attempt's result is returned; the others are cancelled and may end after Call returns.
+//
+// After an ErrRedirected, Call tries the workers in the order of shard whatever their health, and each only once all running
+// attempts have failed. call must not let those be redirected.
 func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context.Context, Node) (T, error)) (T, error) {
+	return callWorkers(ctx, r, shard, maxHedgedAge, call)
+}
+
+// CallForThroughput is Call for work whose cost matters more than its latency. An overdue probe does not repeat it.
+func CallForThroughput[T any](ctx context.Context, r *Router, shard []Node, call func(context.Context, Node) (T, error)) (T, error) {
+	return callWorkers(ctx, r, shard, 0, call)
+}
+
+func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge time.Duration, call func(context.Context, Node) (T, error)) (T, error) {
 	type event struct {
 		attempt int
 		isFinal bool // false for a failed probe
@@ -46,10 +65,10 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	events := make(chan event, 2*len(candidates))
-	runAttempt := func(attempt int) {
+	// Each attempt has up to two events, and a redirect can double the attempts.
+	events := make(chan event, 4*len(candidates))
+	runAttempt := func(attempt int, node Node) {
 		tuning.GrowStack()
-		node := candidates[attempt]
 		if r.isUnreachable(node) {
 			events <- event{attempt: attempt, isFinal: true, err: newNoResponseError(node)}
 			return
@@ -57,7 +76,7 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 		attemptCtx, abandon := context.WithCancel(ctx)
 		defer abandon()
 		monitor := time.AfterFunc(minProbeInterval, func() {
-			r.monitorCall(attemptCtx, node, func() { events <- event{attempt: attempt} })
+			r.monitorCall(attemptCtx, node, hedgedAge, func() { events <- event{attempt: attempt} })
 			abandon()
 		})
 		defer monitor.Stop()
@@ -70,7 +89,8 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 		events <- event{attempt: attempt, isFinal: true, value: value, err: err}
 	}
 
-	go runAttempt(0)
+	go runAttempt(0, candidates[0])
+	isRedirected := false
 	for startedCount, endedCount, refusalCount := 1, 0, 0; ; {
 		var next event
 		select {
@@ -85,7 +105,11 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 			if failure == nil || failure.Class != apierror.Unavailable {
 				return next.value, next.err
 			}
-			if failure.Code != rpc.CodeUnreachable && failure.Code != CodeNoWorker {
+			if failure.Code == CodeRedirected {
+				if !isRedirected {
+					candidates, isRedirected = listRedirectedCandidates(shard, candidates[:startedCount], candidates[next.attempt]), true
+				}
+			} else if failure.Code != rpc.CodeUnreachable && failure.Code != CodeNoWorker {
 				if refusalCount++; refusalCount == maxRefusals {
 					return zero, next.err
 				}
@@ -95,8 +119,8 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 		for _, node := range shard { // The cause may be this node's own network.
 			r.startProbe(node)
 		}
-		if next.attempt == startedCount-1 && startedCount < len(candidates) {
-			go runAttempt(startedCount)
+		if startedCount < len(candidates) && (endedCount == startedCount || !isRedirected && next.attempt == startedCount-1) {
+			go runAttempt(startedCount, candidates[startedCount])
 			startedCount++
 		}
 		if endedCount == startedCount {
@@ -105,18 +129,26 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 	}
 }
 
+// listRedirectedCandidates returns started, followed by the workers to try after redirecting, one of them, has returned ErrRedirected.
+func listRedirectedCandidates(shard, started []Node, redirecting Node) []Node {
+	remaining := slices.DeleteFunc(slices.Clone(shard), func(node Node) bool {
+		return node != redirecting && (!node.IsAvailable() || slices.Contains(started, node))
+	})
+	return slices.Concat(started, remaining[:min(len(remaining), MaxAttempts)])
+}
+
 func newNoResponseError(node Node) error {
 	return apierror.New(apierror.Unavailable, CodeNoWorker, "query worker %s does not respond", node.Name)
 }
 
 // monitorCall probes node until ctx ends, or the node is unreachable or has failed every probe for abandonTimeout. It
-// calls onFirstFailure at most once.
-func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func()) {
+// calls onFirstFailure at most once, which up to hedgedAge includes an overdue probe.
+func (r *Router) monitorCall(ctx context.Context, node Node, hedgedAge time.Duration, onFirstFailure func()) {
 	start := time.Now().Add(-minProbeInterval)
 	lastResponse, hasFailed := start, false
 	for interval := minProbeInterval; ctx.Err() == nil; interval = min(2*interval, maxProbeInterval) {
 		switch {
-		case r.isResponsive(node, !hasFailed && time.Since(start) < maxHedgedAge):
+		case r.isResponsive(node, !hasFailed && time.Since(start) < hedgedAge):
 			lastResponse = time.Now()
 		case r.isUnreachable(node):
 			return

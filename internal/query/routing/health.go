@@ -163,6 +163,16 @@ func (r *Router) startProbe(node Node) {
 	r.startProbeLocked(node, r.getHealthLocked(node))
 }
 
+// IsResponding reports whether node answers a probe, however late. It does not wait for a node whose last probe has failed.
+func (r *Router) IsResponding(node Node) bool {
+	r.mutex.Lock()
+	health := r.getHealthLocked(node)
+	r.startProbeLocked(node, health)
+	isSuspect := health.isSuspect
+	r.mutex.Unlock()
+	return !isSuspect && r.isResponsive(node, false)
+}
+
 // isResponsive reports whether a current probe of the node succeeds. With rejectsOverdue, it must also not be overdue.
 func (r *Router) isResponsive(node Node, rejectsOverdue bool) bool {
 	r.mutex.Lock()

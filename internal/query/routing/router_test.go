@@ -224,3 +224,71 @@ func TestCallsFailQuicklyWhileNoWorkerIsReachable(t *testing.T) {
 		}
 	})
 }
+
+func TestRedirectedCallWaitsForTheFirstWorker(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// The first worker answers probes after probeDuration. With isAvoided, one is overdue when the call starts.
+		probeDuration   time.Duration
+		isAvoided       bool
+		expectedIndexes []int
+	}{
+		{"running", 300 * time.Millisecond, false, []int{0, 1}},
+		{"avoided", 300 * time.Millisecond, true, []int{1, 0}},
+		{"running and frozen", time.Hour, false, []int{0, 1, 1}},
+		{"avoided and frozen", time.Hour, true, []int{1, 0, 1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := createNodes(4)
+			wait := func(ctx context.Context, duration time.Duration) error {
+				select {
+				case <-time.After(duration):
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			}
+			router := newProbingRouter(nodes, func(ctx context.Context, node Node) error {
+				if node != nodes[0] {
+					return nil
+				}
+				return wait(ctx, test.probeDuration)
+			})
+			if test.isAvoided {
+				router.startProbe(nodes[0])
+				time.Sleep(2 * overdueMargin)
+			}
+			indexes, isRedirected := make(chan int, 2*MaxAttempts), new(atomic.Bool)
+			_, err := Call(t.Context(), router, nodes, func(ctx context.Context, node Node) (int, error) {
+				if indexes <- slices.Index(nodes, node); node == nodes[0] {
+					return 0, wait(ctx, 10*test.probeDuration)
+				} else if !isRedirected.Swap(true) {
+					return 0, ErrRedirected
+				}
+				return 0, nil
+			})
+			require.NoError(t, err, test.name)
+			time.Sleep(time.Second)
+			require.Len(t, indexes, len(test.expectedIndexes), test.name)
+			for _, expected := range test.expectedIndexes {
+				require.Equal(t, expected, <-indexes, test.name)
+			}
+		})
+	}
+}
+
+func TestOverdueProbeDoesNotRepeatACallForThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(2)
+		router := newProbingRouter(nodes, func(context.Context, Node) error {
+			time.Sleep(probeTimeout / 2)
+			return nil
+		})
+		_, err := CallForThroughput(t.Context(), router, nodes, func(_ context.Context, node Node) (int, error) {
+			assert.Equal(t, nodes[0], node)
+			time.Sleep(2 * time.Second)
+			return 0, nil
+		})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+	})
+}

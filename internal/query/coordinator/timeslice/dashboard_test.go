@@ -150,7 +150,7 @@ func TestFirstLoadEndsWhenItsOnlyClientsLeave(t *testing.T) {
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
 		x.commitHistory(10*time.Hour, 20, 100)
 		x.delayListings()
-		readCount := delayPackReads(x)
+		readCount := delayPackReads(x, time.Second)
 		ctx, cancel := context.WithTimeout(x.t.Context(), 1500*time.Millisecond)
 		defer cancel()
 		var group sync.WaitGroup

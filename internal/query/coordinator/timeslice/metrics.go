@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/query/routing"
 )
 
 type metrics struct {
@@ -33,7 +35,7 @@ func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
 }
 
 func getResultLabel(err error) string {
-	if errors.Is(err, ErrSnapshotPassed) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, ErrSnapshotPassed) || errors.Is(err, routing.ErrRedirected) || errors.Is(err, context.Canceled) {
 		return "cancelled"
 	} else if err != nil {
 		return "failed"

@@ -150,11 +150,11 @@ func TestSingleQueriesAndUnreadWindowsLeaveNoCheckpoint(t *testing.T) {
 	})
 }
 
-// delayPackReads makes each read of a file take a second, and returns their count.
-func delayPackReads(x *testTable) *atomic.Int64 {
+// delayPackReads makes each read of a file take delay, and returns the count of those that have finished.
+func delayPackReads(x *testTable, delay time.Duration) *atomic.Int64 {
 	var readCount atomic.Int64
 	x.storage.SetHook(func(ctx context.Context, _ objstoretest.Operation, name string) error {
-		if strings.HasPrefix(name, "packs/") && retry.Sleep(ctx, time.Second) {
+		if strings.HasPrefix(name, "packs/") && retry.Sleep(ctx, delay) {
 			readCount.Add(1)
 		}
 		return ctx.Err()
@@ -167,7 +167,7 @@ func TestFillOutlivesItsClientAndIsDoneOnce(t *testing.T) {
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
 		const fileCount = 20
 		x.commitHistory(10*time.Hour, fileCount, 100)
-		delayPackReads(x)
+		delayPackReads(x, time.Second)
 		queryBriefly := func(request *queryclient.Request) {
 			ctx, cancel := context.WithTimeout(x.t.Context(), 500*time.Millisecond)
 			defer cancel()
@@ -193,7 +193,7 @@ func TestPartialResultsOfAFillAreExactForTheirRange(t *testing.T) {
 		x.commitHistory(10*time.Hour, 10, 100)
 		x.checkQuery(newRequest(sumSQL, 9*time.Hour))
 		time.Sleep(time.Minute)
-		delayPackReads(x)
+		delayPackReads(x, time.Second)
 		partials := make(chan *queryclient.PartialResult, 100)
 		request := newRequest(sumSQL, 9*time.Hour)
 		request.NoReadCache, request.AcceptsPartials = true, true
@@ -219,7 +219,7 @@ func TestFirstQueryIsSupersededOnlyByOneWithAnotherStart(t *testing.T) {
 	for _, move := range []time.Duration{0, time.Second} {
 		runWithTable(t, 1, defaultConfig, func(x *testTable) {
 			x.commitHistory(time.Hour, 10, 100)
-			delayPackReads(x)
+			delayPackReads(x, time.Second)
 			var group sync.WaitGroup
 			var scannedCounts [2]int64
 			for index, request := range []*queryclient.Request{newRequest(sumSQL, 2*time.Hour), newRequest(sumSQL, 2*time.Hour-move)} {
@@ -270,7 +270,7 @@ func TestWaitingRefreshesHoldNoSlotAndTheOldestAreSuperseded(t *testing.T) {
 		x.commitHistory(10*time.Hour, 20, 100)
 		x.checkQuery(newLimitedRequest(sumSQL))
 		time.Sleep(10 * time.Minute)
-		delayPackReads(x)
+		delayPackReads(x, time.Second)
 		var group sync.WaitGroup
 		errs, scannedCount := make([]error, refreshCount), atomic.Int64{}
 		for index := range errs {

@@ -21,6 +21,18 @@ type Job struct {
 	IsRefresh bool
 	// IsFirstStep is set if the window has no slices yet.
 	IsFirstStep bool
+	// IsDivision is set if no query waits for the job.
+	IsDivision bool
+}
+
+// StepProposal is the step that a fill would take alone.
+type StepProposal struct {
+	// Bounds is the range of the fill up to the present. The step would cover its gaps from Start on, which is math.MinInt64 for all.
+	Bounds plan.TimeRange
+	Start  int64
+	// RemainingRowCount estimates the rows in all gaps.
+	RemainingRowCount float64
+	IsFirstStep       bool
 }
 
 // JobResult is the outcome of a Job.
@@ -34,6 +46,8 @@ type JobResult struct {
 
 // Scanner runs the jobs of one update. Others may wait for its next call of Scan, to share their reads with it.
 type Scanner interface {
+	// ChooseStepStart returns proposal.Start, or a later time at which the step shares its reads with other fills. It may wait for those.
+	ChooseStepStart(ctx context.Context, proposal StepProposal) (int64, error)
 	// Scan returns a result for each of jobs, which is not empty.
 	Scan(ctx context.Context, jobs []Job) ([]JobResult, error)
 	Close()

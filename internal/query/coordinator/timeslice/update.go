@@ -58,7 +58,9 @@ type update struct {
 
 	stepRowCount int64
 	// scanDuration is that of the scans of the current step.
-	scanDuration       time.Duration
+	scanDuration time.Duration
+	// isStepShortened is set if another fill has chosen the start of the current step.
+	isStepShortened    bool
 	isFill, isDivision bool
 	hasRunStep         bool
 	ignoresCommits     bool
@@ -69,11 +71,10 @@ type update struct {
 }
 
 // runStep advances the spans of u.set, and covers the newest of its gaps. After an error, u.set is unchanged.
+// A step has no timeout of its own: its duration depends on the load and on how many files overlap, and the next would repeat it.
 func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(u.Tenant.Limits.QueryTimeout))
-	defer cancel()
 	for previous, start, scannedRowCount := u.set, time.Now(), u.stats.Scan.RowsScanned; ; {
-		u.set, u.stepRowCount, u.scanDuration = previous.clone(), max(u.stepRowCount, firstStepRowCount), 0
+		u.set, u.stepRowCount, u.scanDuration, u.isStepShortened = previous.clone(), max(u.stepRowCount, firstStepRowCount), 0, false
 		if u.Plan.TimeOrder == plan.Unordered {
 			isComplete, err = u.advanceCells(ctx)
 		} else {
@@ -82,7 +83,7 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 		switch {
 		case err == nil:
 			// Row groups with a wide range are scanned by several steps. Counting them keeps the number of such steps logarithmic.
-			if u.stepRowCount = max(u.stepRowCount, u.stats.Scan.RowsScanned-scannedRowCount); u.scanDuration < minStepDuration {
+			if u.stepRowCount = max(u.stepRowCount, u.stats.Scan.RowsScanned-scannedRowCount); u.scanDuration < minStepDuration && !u.isStepShortened {
 				u.stepRowCount = min(u.stepRowCount, math.MaxInt64/stepGrowth) * stepGrowth
 			} else if u.scanDuration > maxStepDuration {
 				u.stepRowCount /= 2
@@ -129,11 +130,11 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 		head := plan.TimeRange{Min: gaps[0].Min, Max: min(gaps[0].Max, addSaturating(gaps[0].Min, maxKeptDuration))}
 		set.rowsPerSecond = estimateRowCount(files.Files, head) / (float64(getDuration(head)) + 1) * float64(time.Second)
 	}
-	stepStart := int64(math.MinInt64)
-	if len(set.spans) == 0 || sumPastDurations(gaps) > maxRefreshGap {
-		stepStart = findStepStart(files.Files, gaps, u.stepRowCount)
+	stepStart, err := u.chooseStepStart(ctx, files.Files, gaps)
+	if err != nil {
+		return false, err
 	}
-	isComplete = stepStart == math.MinInt64
+	isComplete = len(gaps) == 0 || stepStart <= gaps[0].Min
 	var gapGrid plan.Grid
 	for _, gap := range gaps {
 		for _, part := range u.divideGap(gap) {
@@ -167,6 +168,21 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 		return false, err
 	}
 	return isComplete, u.compressLeaves(ctx)
+}
+
+// chooseStepStart returns the time from which the step covers gaps, which may be after all of them.
+func (u *update) chooseStepStart(ctx context.Context, files []catalogclient.File, gaps []plan.TimeRange) (start int64, err error) {
+	if len(u.set.spans) > 0 && sumPastDurations(gaps) <= maxRefreshGap {
+		return math.MinInt64, nil
+	}
+	proposal := StepProposal{Bounds: u.bounds, Start: findStepStart(files, gaps, u.stepRowCount), IsFirstStep: len(u.set.spans) == 0}
+	proposal.Bounds.Max = addSaturating(u.bounds.Min, max(clipToPast(u.bounds, time.Now()), 0))
+	for _, gap := range gaps {
+		proposal.RemainingRowCount += estimateRowCount(files, gap)
+	}
+	start, err = u.scanner.ChooseStepStart(ctx, proposal)
+	u.isStepShortened = start > proposal.Start
+	return start, err
 }
 
 // listChanges lists the files of gaps and the commits. If those do not suffice, it removes the invalid parts of u.set and lists
@@ -267,7 +283,7 @@ func (u *update) noteStep(files *snapshotFiles, isRefresh bool) {
 func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresult.Slice, err error) {
 	var scanned []Job
 	for _, job := range jobs {
-		if job.Epoch, job.IsRefresh = u.listing.History.Epoch, job.IsRefresh || !u.isFill; len(job.Files) > 0 {
+		if job.Epoch, job.IsRefresh, job.IsDivision = u.listing.History.Epoch, job.IsRefresh || !u.isFill, u.isDivision; len(job.Files) > 0 {
 			job.RowCount = int64(estimateRowCount(job.Files, getGridBounds(job.Grid))) + fileCostRowCount*int64(len(job.Files))
 			scanned = append(scanned, job)
 		}

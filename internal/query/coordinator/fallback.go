@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/routing"
+)
+
+// maxFallbackRowCount is the most rows that a fallback coordinator scans for a query while the tenant's first one responds. That
+// takes about as long as the delay for which a gateway leaves a worker.
+const maxFallbackRowCount = 1 << 20
+
+// findPreferredWorker returns the first available worker of the tenant's shard, unless that is this node. Gateways send the tenant's
+// queries here only while that one answers their probes late, or not at all.
+func (e *execution) findPreferredWorker() (_ routing.Node, isFallback bool) {
+	dependencies := &e.coordinator.dependencies
+	shard := dependencies.Router.SelectShard(e.request.Tenant.Ref(), routing.MinShardSize)
+	index := slices.IndexFunc(shard, routing.Node.IsAvailable)
+	if index < 0 || shard[index].Name == dependencies.Name {
+		return routing.Node{}, false
+	}
+	return shard[index], true
+}
+
+// checkRedirect returns routing.ErrRedirected if the query should not scan rowCount rows here. The tenant's first coordinator
+// probably scans them too, for this query or for another panel, and only its slices get a checkpoint.
+func (e *execution) checkRedirect(rowCount int64) error {
+	if rowCount <= maxFallbackRowCount || !e.request.AcceptsRedirect {
+		return nil
+	}
+	if preferred, isFallback := e.findPreferredWorker(); isFallback && e.coordinator.dependencies.Router.IsResponding(preferred) {
+		return routing.ErrRedirected
+	}
+	return nil
+}
