@@ -1738,6 +1738,8 @@ components:
         rules_digest: {type: string, description: Present if the tenant has drop or redact rules.}
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
         deletion_snapshot: {type: integer, format: int64, description: The snapshot of the last deletion of events. No query reads an earlier one.}
+        max_deleted_time: {type: integer, format: int64, description: The latest _time that a deletion has covered. In Unix nanoseconds.}
+        last_deletion_time: {type: integer, format: int64, description: The time of the last deletion of events. In Unix nanoseconds.}
         suspended: {type: boolean}
         limits: {$ref: "#/components/schemas/Limits"}
         table_retentions: {type: object, additionalProperties: true, description: The replaced_retention and earlier_retention of each table that has its own retention.}

@@ -20,6 +20,60 @@ have committed it. Quarantined records are covered by their queue offsets, becau
 Every merge drops the hidden rows, and a swap refuses the output of one that did not know of a deletion. So a newer file never needs the predicate, compaction can go on
 during the rewrite, and the search has a fixed set of files. Such a swap changes no answer, so it does not raise the table's epoch: dashboards load again once for each deletion, not for each file.
 
+## Regrouped retries
+
+An equal retry was dropped by its request ID. The same events in another request came back: those with keys after the window, and the others at any time. A test with five kinds of keys,
+before and after the rewrite of the files, showed that in all ten cases.
+
+| option | result |
+|---|---|
+| Keep the predicate in force for later arrivals with earlier times | Rejected. The condition is personal data, and would stay for up to 400 days. Keyed hashes cannot evaluate `LIKE` or a search. It also drops events that were never stored, such as a backfill, and after `"where": "true"` it closes a time range for good |
+| Keep the claims of erased events | Covers only keys, and claims are memory on three nodes |
+| Look up only the fingerprints that keyed rows already left | Covers no plain log line |
+| **Each erased row leaves a fingerprint of its time and fields, and old events are looked up** | Built. It drops exactly the events that were deleted, expires with their files, and has no readable value |
+
+Until the rewrite there are no fingerprints. Deferring the records until then would have made a backfill wait for hours, and held back the next deletion. So a lookup computes the fingerprints of covered rows
+with equal times, and evaluates the predicate only if one of them matches.
+
+The fingerprints can be larger than the rows, which would have exceeded the limit on the output of a merge, and stopped the erasure for good. That limit and the compactor's memory now count them.
+
+### What has no fix
+
+In each of these cases, two histories give the server the same requests at the same times. In one the last request is a retry, and in the other its events are new and must be stored. So no server is right in both, and
+this one prefers a duplicate to a loss.
+
+| last request | the history in which it is new |
+|---|---|
+| An event has no time and no key | The same line is logged again |
+| It has a key and no time, the window is over, and the request has no `Zorvane-First-Attempt` | The ID is reused, as it may be after the window |
+| It has no key, and the request has a new `Idempotency-Key` | The tenant has deleted a bad import, and imports it again. A new key is the documented way to store equal events again |
+| It has no key, and the request is not recognizable (`Zorvane-Deduplication: none`) | An equal line is logged in the same second, or on the same date |
+| It has no key, and one of its fields differs from the stored row, as after a change of redact rules | It is another event at that time |
+| Its first attempt was a payload that is lost, and the request differs | Any backfill: nothing is known of the lost events |
+
+`Zorvane-First-Attempt` was tried on paper as the sign of a second import. A sender whose clock is a few seconds behind would have lost its first requests silently.
+
+Two rare cases are left that do have a fix. Events with a future time are not recognized if they were in quarantine during the deletion. And rows from 0.2.0 have no key columns, so they are recognized only by their time and all fields.
+
+### Retries during the request
+
+A writer learned of a deletion from its view, so a resend of a lost payload just after the reply could store the events. A test with a delayed view showed it. The writer's read of the claim horizon, which is in each cycle anyway,
+now has the revision of the last deletion too.
+
+That leaves a retry that was checked before the deletion and is committed after it. Letting each commit compare that revision would have let one tenant's deletions reject every shared pack. So the deletion closes the gap itself: it waits for the
+queue once more, and adds a second entry in the rare case of a match. The reply takes up to one more flush interval while the tenant sends.
+
+### Cost
+
+A tenant without deletions pays one lookup in the view for each record, and two bytes in each keyless one. Each cycle reads one more key in the same transaction. An erased row leaves one entry of about 9 bytes, and two if it has a key.
+
+| `go test ./internal/ingest/writer -bench ErasureLookup`, three runs on a shared machine | ns per event |
+|---|---|
+| New events of a tenant with a deletion, of which the writer decodes only the times | 15 to 16 |
+| Events from before its deletion, to compute their fingerprints | 503 to 609 |
+
+Those old events also take one listing for each cycle, and the blocks of IDs of their own minutes, as [any backfill](stored-request-ids.md#costs) does. The rate of a backfill after a deletion was not measured.
+
 ## Stale reads
 
 A gateway, a worker and a catalog that are cut off together can answer `allow_stale` from before the deletion. A 200 with a list of unconfirmed nodes, as a revocation has,

@@ -17,8 +17,18 @@ Event keys were the difficulty, because the writer computes them from the record
 | No keys for changed rows | Every regrouped retry of a redacted event is stored twice |
 | **The gateway computes the keys before the rules, and the record carries them** | 18 bytes and one SHA-256 for each keyed event, only in requests that a rule has changed |
 
-Files hold no keys, so after a loss of claims a writer compares rows. Equal redacted rows prove nothing there. Each carried key has a flag for that, and such an event is
-stored again rather than dropped.
+Files hold no keys, so after a loss of claims a writer compares rows. Equal redacted rows prove nothing there. At first each carried key had a flag for that, and such an event was
+stored again. A test of a regrouped retry after a loss stored all 12 events twice, whether the rule was added, removed or kept. Two things were missing:
+
+| attempt that a rule has changed | missing | now |
+|---|---|---|
+| The stored one | Its row does not show the key | The file gets a fingerprint of the key itself, about 9 bytes. Only the events whose key fields were changed have one |
+| The retry | Its row does not show what an unchanged stored row has | The record carries the hash of the original key fields, about 19 bytes for each keyed event |
+
+A content key includes the earliest events of its request, so a rule that drops or changes one of those changes every event of the request. The record carries the hashes of the dropped ones too.
+
+Storing every key would have replaced the comparison of rows, but costs [every span and Loki line 9 bytes](key-columns.md#options). The fingerprint is an unkeyed hash, as claims and request IDs are: it confirms
+a guess of a redacted ID together with its exact time. The fingerprint of an untimed event has its receipt time only to 9 minutes. So after a loss, a redacted ID that is reused that much outside the window counts as a retry.
 
 ## Distribution
 

@@ -19,7 +19,7 @@ When a claim is gone, a writer [compares events with stored rows](stored-request
 | The ID field's name in the footer | 0 | A merge joins rows from before and after a change of `event_id_field`, and rows with and without a time |
 | **A hidden column with the key's scheme** | 0.04 to 0.15 | Chosen. The row has the ID and the exact receipt time already. Merges keep the column as they keep the order columns |
 
-The column marks timed rows too. An erasure then knows which rows had a key, and of which fields, without the tenant's settings of that time. It leaves one fingerprint of 9 bytes for each, and none for other rows.
+The column marks timed rows too. An erasure then knows which rows had a key, and of which fields, without the tenant's settings of that time. It leaves one fingerprint of 9 bytes for each, and at first left none for other rows. [Now each row leaves one](deletion.md#regrouped-retries).
 A row with a key time gets a fingerprint when it is written, because a retry without its neighbours cannot know the row's `_time`.
 
 ## Which rows share a window

@@ -57,6 +57,8 @@ type Executor struct {
 	memorySize int64
 	// decodeMemory bounds the decoded rows of the running merges. It is separate from memory, which their jobs already hold.
 	decodeMemory *semaphore.Weighted
+	// fingerprintMemory bounds the fingerprints of the rows that the running merges erase. A merge acquires it before decodeMemory.
+	fingerprintMemory *semaphore.Weighted
 	// mergeSlots shares the cores among the tenants of the running jobs.
 	mergeSlots      *rampingScheduler
 	coreCount       int
@@ -83,7 +85,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks, outputMargin: defaultOutputMargin,
 		jobSlots: newRampingScheduler(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingScheduler(1, coreCount),
 		memory: semaphore.NewWeighted(memorySize), decodeMemory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
-		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
+		fingerprintMemory: semaphore.NewWeighted(memorySize), blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
 			failedMerges: factory.NewCounter(newOptions("failed_merges", "Merges that failed on inputs with valid checksums.")),

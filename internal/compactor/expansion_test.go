@@ -54,6 +54,23 @@ func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
 	requireBoundedOutputs(t, packmeta.TierMinute, defaultOutputMargin, inputs...)
 }
 
+func TestErasureSucceedsIfItsFingerprintsAreLargerThanTheRows(t *testing.T) {
+	const rowCount = 100_000
+	rows := segmenttest.NewConstantBatch(rowCount, 0, "", nil)
+	for row := range rows.Times {
+		rows.Times[row] = firstMidnight + int64(row)
+	}
+	input := encodeInput(t, rows)
+	input.erasedRows, input.erasedRowCount = map[int]batch.RowSet{0: batch.RowSet{1}.Invert(rowCount)}, rowCount-1
+	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
+	executor.outputMargin = 4 << 10
+	outputs, err := executor.mergeOrSplit(t.Context(), &arena{pool: &blockPool{}}, &compactorclient.Merge{Tier: packmeta.TierFinal}, []loadedInput{input})
+	require.NoError(t, err)
+	require.Len(t, outputs, 1)
+	require.EqualValues(t, 1, outputs[0].RowCount)
+	require.Greater(t, outputs[0].Size, 2*input.Size+executor.outputMargin)
+}
+
 func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
 	const dayCount, rowsPerDay = 24, 8 << 10
 	value := make([]byte, 256<<10)

@@ -108,6 +108,16 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	defer recoverAsError(&err)
 	descriptions := make([]compactorclient.Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
+	erasedRowCount := int64(0)
+	for _, input := range inputs {
+		erasedRowCount += input.erasedRowCount
+	}
+	if fingerprintSize := min(erasedRowCount*segment.MemoryPerErasedRow, e.memorySize); fingerprintSize > 0 {
+		if err := e.fingerprintMemory.Acquire(ctx, fingerprintSize); err != nil {
+			return nil, err
+		}
+		defer e.fingerprintMemory.Release(fingerprintSize)
+	}
 	var requestIDs segment.RequestIDSet
 	merger := e.mergers.pop()
 	for index, input := range inputs {
@@ -138,7 +148,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 		}
 		return err
 	}
-	remainingSize := 2*total.Size + e.outputMargin
+	remainingSize := 2*total.Size + e.outputMargin + erasedRowCount*segment.MaxSizePerErasedRow
 	for _, days := range dayRanges {
 		main, outliers := mergeOutput{arenaWriter{memory: memory}, &remainingSize}, mergeOutput{arenaWriter{memory: memory}, &remainingSize}
 		result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{

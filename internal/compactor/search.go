@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -24,7 +25,7 @@ const (
 // SearchFiles serves [compactorclient.SearchProcedure]. It reads only the footers, the token filters and the columns that the
 // predicates need, and ends the scan of a file at its first match.
 func (e *Executor) SearchFiles(ctx context.Context, search *compactorclient.Search) (*[]bool, error) {
-	needsRewrite, predicates := make([]bool, len(search.Files)), e.newPredicateSet()
+	needsRewrite, predicates := make([]bool, len(search.Files)), deletion.NewPredicateSet(e.objects)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(searchConcurrency)
 	for index := range search.Files {
@@ -50,8 +51,8 @@ type fileSearch struct {
 	contents []byte
 }
 
-func (s *fileSearch) findMatch(ctx context.Context, predicates *predicateSet) (hasMatch bool, err error) {
-	plans, err := predicates.loadPlans(ctx, *s.file.Deletions)
+func (s *fileSearch) findMatch(ctx context.Context, predicates *deletion.PredicateSet) (hasMatch bool, err error) {
+	plans, err := predicates.LoadPlans(ctx, *s.file.Deletions)
 	if err != nil {
 		return false, fmt.Errorf("load the predicates: %v", err) //nolint:errorlint // A missing predicate must not count as a missing file.
 	}
@@ -71,7 +72,7 @@ func (s *fileSearch) findMatch(ctx context.Context, predicates *predicateSet) (h
 		return false, err
 	}
 	yield := func() error { return s.waitWithoutSlot(ctx, func() error { return nil }) }
-	err = visitMatches(ctx, plans, footer, s, yield, func(int, batch.RowSet) bool {
+	err = deletion.MatchScan{Plans: plans, Footer: footer, Source: s, Yield: yield}.VisitMatches(ctx, 0, len(footer.RowGroups), func(int, batch.RowSet) bool {
 		hasMatch = true
 		return false
 	})

@@ -25,6 +25,10 @@ type Tenant struct {
 	RulesDigest string `json:"rules_digest,omitempty"`
 	// DeletionSnapshot is the first snapshot that hides the events of the tenant's last deletion, or 0. No query may read an older one.
 	DeletionSnapshot int64 `json:"deletion_snapshot,omitempty"`
+	// MaxDeletedTime is at least the _time of every deleted event, and LastDeletionTime is when the last deletion was requested. Both are
+	// Unix nanoseconds.
+	MaxDeletedTime   int64 `json:"max_deleted_time,omitempty"`
+	LastDeletionTime int64 `json:"last_deletion_time,omitempty"`
 	// RetentionHistory is that of Limits.Retention.
 	RetentionHistory
 	// TableRetentions has the histories of Limits.Tables that are not empty.

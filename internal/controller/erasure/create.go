@@ -37,31 +37,34 @@ func (m *Manager) CreateDeletion(ctx context.Context, request *catalogclient.Del
 		return nil, err
 	}
 	// An entry is deleted only after its record is written, so an earlier attempt shows in one of them.
-	entry, hasEntry := m.findEntry(owner, id)
+	entry, hasEntry := m.findEntry(owner, id, request.CoveredSnapshot)
 	record, err := m.Store.GetDeletion(ctx, owner, id)
-	if err == nil {
-		return &record.Snapshot, m.Store.UpdateDeletionRecord(ctx, owner, id, func(stored *metastore.DeletionRecord) {
-			stored.Matched = max(stored.Matched, request.Deletion.Matched)
-		})
-	} else if apierror.From(err).Class != apierror.NotFound {
+	if err != nil && apierror.From(err).Class != apierror.NotFound {
 		return nil, err
 	}
-	if !hasEntry {
-		if entry, err = m.addEntry(ctx, request); err != nil {
-			return nil, err
+	if hasRecord := err == nil; !hasRecord || record.Snapshot <= request.CoveredSnapshot {
+		if !hasEntry {
+			if entry, err = m.addEntry(ctx, request, !hasRecord); err != nil {
+				return nil, err
+			}
 		}
+		if err := m.writeRecord(ctx, entry); err != nil || !hasRecord {
+			return &entry.Revision, err
+		}
+		record.Snapshot = entry.Revision
 	}
-	if err := failpoint.Hit("controller/before-deletion-record"); err != nil {
-		return nil, err
-	}
-	return &entry.Revision, m.writeRecord(ctx, entry)
+	return &record.Snapshot, m.Store.UpdateDeletionRecord(ctx, owner, id, func(stored *metastore.DeletionRecord) {
+		stored.Matched, stored.IsSettled = max(stored.Matched, request.Deletion.Matched), stored.IsSettled || request.IsSettled
+	})
 }
 
-// addEntry uploads the predicate of request, and commits the entry that hides its events.
-func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionRequest) (entry packmeta.Entry, err error) {
+// addEntry uploads the predicate of request, and commits the entry that hides its events. The limits refuse only a deletion that isNew.
+func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionRequest, isNew bool) (entry packmeta.Entry, err error) {
 	owner, size := request.Tenant, int64(len(request.Predicate))
-	if err := m.checkLimits(ctx, owner); err != nil {
-		return entry, err
+	if isNew {
+		if err := m.checkLimits(ctx, owner); err != nil {
+			return entry, err
+		}
 	}
 	described, err := json.Marshal(request.Deletion)
 	if err != nil {
@@ -81,13 +84,13 @@ func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionR
 		return entry, apierror.New(apierror.Unavailable, "object_store_unavailable", "nothing was deleted, because the predicate could not be stored: %v", err)
 	}
 	err = m.Swapper.Commit(ctx, func(builder *swap.Builder) error {
-		if _, exists := m.findEntry(owner, request.Deletion.ID); !exists {
+		if _, exists := m.findEntry(owner, request.Deletion.ID, request.CoveredSnapshot); !exists {
 			pack.Deletion.QuarantineEnds = m.findQuarantineEnds(owner)
 			builder.AddPack(pack, nil)
 		}
 		return nil
 	})
-	if entry, exists := m.findEntry(owner, request.Deletion.ID); exists || err != nil {
+	if entry, exists := m.findEntry(owner, request.Deletion.ID, request.CoveredSnapshot); exists || err != nil {
 		return entry, err
 	}
 	return entry, apierror.New(apierror.Unavailable, "timeout", "the deletion has advanced during the request: repeat the request")
@@ -119,8 +122,11 @@ func (m *Manager) findQuarantineEnds(owner tenant.Ref) map[uint32]uint64 {
 	return ends
 }
 
-// writeRecord stores the first record of the deletion with entry, unless there is one.
+// writeRecord starts the record of the deletion at entry, unless it has that entry or a later one.
 func (m *Manager) writeRecord(ctx context.Context, entry packmeta.Entry) error {
+	if err := failpoint.Hit("controller/before-deletion-record"); err != nil {
+		return err
+	}
 	record := metastore.DeletionRecord{Tenant: entry.GetDeletedStream().Tenant, Snapshot: entry.Revision, MinTime: entry.Deletion.MinTime, MaxTime: entry.Deletion.MaxTime}
 	if err := json.Unmarshal(entry.Deletion.Request, &record.Deletion); err != nil {
 		return fmt.Errorf("decode the request in the entry of %s: %w", entry.Object, err)

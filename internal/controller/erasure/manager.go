@@ -123,15 +123,15 @@ func (m *Manager) AdvanceDeletions(ctx context.Context) error {
 
 // completeCreations writes the records that an interrupted request has left out, and deletes the entries of deleted tenants.
 func (m *Manager) completeCreations(ctx context.Context, view *clusterview.View, records []metastore.DeletionRecord) error {
-	hasRecord := make(map[recordKey]bool, len(records))
+	snapshots := make(map[recordKey]int64, len(records))
 	for _, record := range records {
-		hasRecord[recordKey{record.Tenant, record.ID}] = true
+		snapshots[recordKey{record.Tenant, record.ID}] = record.Snapshot
 	}
 	var errs []error
 	for _, entry := range slices.Collect(m.Entries.Entries(packmeta.TierDeletion, packmeta.TierDeletion)) {
 		if owner := entry.GetDeletedStream().Tenant; view.IsTenantDeleted(owner) {
 			errs = append(errs, m.deleteEntries(ctx, []packmeta.Entry{entry}))
-		} else if !hasRecord[recordKey{owner, entry.Deletion.ID}] {
+		} else if snapshots[recordKey{owner, entry.Deletion.ID}] < entry.Revision {
 			errs = append(errs, m.writeRecord(ctx, entry))
 		}
 	}
@@ -142,10 +142,10 @@ func (m *Manager) deleteEntries(ctx context.Context, deletions []packmeta.Entry)
 	return swap.CommitEach(ctx, m.Swapper, deletions, func(builder *swap.Builder, entry packmeta.Entry) { builder.RemoveItem(entry.Object, 0) })
 }
 
-// findEntry returns the entry of the deletion with id, if queries still apply it.
-func (m *Manager) findEntry(owner tenant.Ref, id string) (packmeta.Entry, bool) {
+// findEntry returns an entry of the deletion with id that queries still apply, and that is newer than afterSnapshot.
+func (m *Manager) findEntry(owner tenant.Ref, id string, afterSnapshot int64) (packmeta.Entry, bool) {
 	for _, entry := range m.Entries.ListDeletions(owner) {
-		if entry.Deletion.ID == id {
+		if entry.Deletion.ID == id && entry.Revision > afterSnapshot {
 			return entry, true
 		}
 	}

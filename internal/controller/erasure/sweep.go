@@ -90,6 +90,9 @@ func (s *sweep) advanceRecord(record metastore.DeletionRecord) error {
 		return nil
 	}
 	err := s.Store.UpdateDeletionRecord(s.ctx, record.Tenant, record.ID, func(stored *metastore.DeletionRecord) {
+		if stored.Snapshot != record.Snapshot { // A new entry has restarted the stages.
+			return
+		}
 		if stored.WaitingFor, stored.CleanSnapshot = record.WaitingFor, record.CleanSnapshot; record.WaitingFor == "" {
 			stored.State, stored.ErasedAt = api.DeletionErased, time.Now().UTC()
 		}
@@ -114,7 +117,7 @@ func (s *sweep) chooseStage(record *metastore.DeletionRecord, progress *stagePro
 		}
 		return nil
 	}
-	if _, hasEntry := s.findEntry(record.Tenant, record.ID); !hasEntry {
+	if _, hasEntry := s.findEntry(record.Tenant, record.ID, 0); !hasEntry {
 		record.WaitingFor, record.CleanSnapshot = stages[0].name, s.Entries.GetVersion().Snapshot
 	} else if s.isQuarantined[recordKey{record.Tenant, record.ID}] {
 		record.WaitingFor = api.StageQuarantine

@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/deletion"
@@ -33,6 +34,8 @@ const (
 	maxReferenceBytes = 200
 	// hideTimeout bounds the controller's part of a deletion: an upload, a swap and a write.
 	hideTimeout = 20 * time.Second
+
+	codeDeletionUnconfirmed = "deletion_unconfirmed"
 )
 
 // EventCounter counts the events of a deletion. It calls prepare with its request before it sends that.
@@ -128,10 +131,21 @@ func (d *deletionCall) countEvents(ctx context.Context) (snapshot int64, err err
 
 // deleteEvents returns nil once no query returns the events, and no restore brings them back. It names the deletion in header.
 func (d *deletionCall) deleteEvents(ctx context.Context, header http.Header) error {
-	record, err := d.Records.GetDeletion(ctx, d.caller.Ref(), d.reply.ID)
+	var record metastore.DeletionRecord
+	readRecord := func() (err error) {
+		record, err = d.Records.GetDeletion(ctx, d.caller.Ref(), d.reply.ID)
+		return err
+	}
+	err := readRecord()
 	if err != nil && apierror.From(err).Class == apierror.NotFound {
 		if err = d.hideEvents(ctx); err == nil {
-			record, err = d.Records.GetDeletion(ctx, d.caller.Ref(), d.reply.ID)
+			err = readRecord()
+		}
+	}
+	if err == nil && !record.IsSettled {
+		header.Set("Location", "/v1/deletions/"+record.ID)
+		if err = d.settleDeletion(ctx, record); err == nil {
+			err = readRecord()
 		}
 	}
 	if err != nil {
@@ -160,28 +174,71 @@ func (d *deletionCall) hideEvents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := &catalogclient.DeletionRequest{Tenant: d.caller.Ref(), Deletion: d.reply, MinTime: math.MinInt64, MaxTime: max(*d.query.End, math.MinInt64+1) - 1}
-	if request.Deletion.Warnings = nil; d.query.Start != nil {
-		request.MinTime = *d.query.Start
-	}
-	if request.Predicate, err = deletion.EncodePredicate(d.query); err != nil {
+	request, err := d.newControllerRequest(d.reply)
+	if err != nil {
 		return err
 	}
 	snapshot, err := d.callController(ctx, request)
 	if err != nil {
 		return err
 	}
-	// The deletion also covers what was committed during the count. A catalog lists those commits for three minutes.
-	addedCount, _, err := d.count(ctx, d.caller, d.filter, func(added *queryclient.Request) {
-		added.Query, added.AfterSnapshot, added.UntilSnapshot = d.query, countedSnapshot, snapshot-1
+	// The deletion also covers what was committed during the count.
+	if addedCount, _ := d.countCommits(ctx, countedSnapshot, snapshot-1); addedCount > 0 {
+		request.Deletion.Matched += addedCount
+		_, err = d.callController(ctx, request)
+	}
+	return err
+}
+
+// settleDeletion extends the deletion to the matches that writers have committed since its entry. A writer that had checked a retry
+// before the record existed can commit it after the entry. Each such retry was in the queue by then, and each later one is recognized.
+func (d *deletionCall) settleDeletion(ctx context.Context, record metastore.DeletionRecord) error {
+	snapshot, err := d.Catalog.WaitForCommits(ctx, d.caller.Ref())
+	if err != nil {
+		return apierror.New(apierror.Unavailable, codeDeletionUnconfirmed,
+			"deletion %s is in force, but may not cover the requests that were sent during it; repeat the request: %v", record.ID, err)
+	}
+	if !d.reply.CreatedAt.Equal(record.CreatedAt) { // An earlier attempt has set the time range.
+		d.filter.End, d.query = record.End, plan.Request{}
+	}
+	addedCount, isKnown := d.countCommits(ctx, record.Snapshot, max(snapshot, record.Snapshot))
+	if d.query.SQL == "" { // The count was refused before it had a statement.
+		return apierror.New(apierror.Unavailable, codeDeletionUnconfirmed, "deletion %s is in force, but its events could not be counted; repeat the request", record.ID)
+	}
+	request, err := d.newControllerRequest(record.Deletion)
+	if err != nil {
+		return err
+	}
+	if request.Deletion.Matched, request.IsSettled = record.Matched+addedCount, true; addedCount > 0 || !isKnown {
+		request.CoveredSnapshot = max(snapshot, record.Snapshot)
+	}
+	_, err = d.callController(ctx, request)
+	return err
+}
+
+// countCommits counts the matches that writers have committed after one snapshot and up to another. A catalog lists those for three minutes.
+func (d *deletionCall) countCommits(ctx context.Context, afterSnapshot, untilSnapshot int64) (count int64, isKnown bool) {
+	count, _, err := d.count(ctx, d.caller, d.filter, func(request *queryclient.Request) {
+		if d.query.SQL == "" {
+			d.query = request.Query
+		}
+		request.Query, request.MinSnapshot, request.AfterSnapshot, request.UntilSnapshot = d.query, untilSnapshot, afterSnapshot, untilSnapshot
 	})
 	if err != nil {
 		d.node.Logger.Warn("the count of a deletion lacks the events that were committed during it", "tenant", d.caller.ID, "deletion", d.reply.ID, "code", apierror.From(err).Code)
-	} else if request.Deletion.Matched += addedCount; addedCount > 0 {
-		_, err = d.callController(ctx, request)
-		return err
+		return 0, false
 	}
-	return nil
+	return count, true
+}
+
+// newControllerRequest returns the request that hides the events of d.query.
+func (d *deletionCall) newControllerRequest(described api.Deletion) (request *catalogclient.DeletionRequest, err error) {
+	request = &catalogclient.DeletionRequest{Tenant: d.caller.Ref(), Deletion: described, MinTime: math.MinInt64, MaxTime: max(*d.query.End, math.MinInt64+1) - 1}
+	if request.Deletion.Warnings = nil; d.query.Start != nil {
+		request.MinTime = *d.query.Start
+	}
+	request.Predicate, err = deletion.EncodePredicate(d.query)
+	return request, err
 }
 
 func (d *deletionCall) callController(ctx context.Context, request *catalogclient.DeletionRequest) (snapshot int64, err error) {
@@ -212,7 +269,7 @@ func (a *API) confirmDeletion(ctx context.Context, id string) error {
 			names = append(names, n.Name)
 		}
 	}
-	return apierror.New(apierror.Unavailable, "deletion_unconfirmed",
+	return apierror.New(apierror.Unavailable, codeDeletionUnconfirmed,
 		"deletion %s is in force, but the nodes %v do not answer, and may return its events to queries with allow_stale; repeat the request", id, slices.Sorted(slices.Values(names)))
 }
 

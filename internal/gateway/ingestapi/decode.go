@@ -156,6 +156,9 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		header.RequestID, times.SentTime = generateRequestID(), header.ReceiptTime
 	}
 	header.SetRequestTimes(times)
+	if request.isIdempotent && request.idempotencyKey == "" {
+		header.SetMayBeRegrouped()
+	}
 	header.SetRequestSize(len(decoded), result.Batch.RowCount)
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())

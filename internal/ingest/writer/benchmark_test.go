@@ -3,6 +3,7 @@ package writer
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -83,4 +84,33 @@ func measureEncoding(b *testing.B, records []record, eventCount int) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*eventCount), "ns/event")
 	b.ReportMetric(float64(size)/float64(eventCount), "B/event")
+}
+
+// BenchmarkErasureLookup measures a writer's time for the events of a tenant with a deletion: new ones, and those that can be deleted.
+func BenchmarkErasureLookup(b *testing.B) {
+	const requestSize = 250
+	generator := workload.NewGenerator(workload.Config{Seed: 1, Start: time.Unix(1.8e9, 0), EventsPerSecond: 1000})
+	result, err := json.Decode(generator.AppendEvents(nil, tenant.Logs, requestSize), protocol.Options{})
+	require.NoError(b, err)
+	defer result.Release()
+	var header batch.Header
+	header.SetMayBeRegrouped()
+	payload := batch.AppendRecord(nil, header, result.Batch)
+	for name, run := range map[string]func() error{
+		"new": func() error {
+			_, err := batch.FindMinTime(payload)
+			return err
+		},
+		"old": func() error {
+			_, _, err := listErasureQueries(payload, batch.ErasureBounds{MaxTime: math.MaxInt64})
+			return err
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, run())
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestSize), "ns/event")
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -35,12 +36,13 @@ const testWindow = time.Hour
 // cluster has real writers, a catalog with the controller, and a compactor. Only the queue and the claims are in memory.
 type cluster struct {
 	*storagetest.Cluster
-	t            *testing.T
-	dependencies Dependencies
-	claimer      *memoryClaimer
-	partitions   []clusterview.Partition
-	stream       packmeta.Stream
-	stopCatalog  func()
+	t             *testing.T
+	dependencies  Dependencies
+	claimer       *memoryClaimer
+	partitions    []clusterview.Partition
+	stream        packmeta.Stream
+	stopCatalog   func()
+	stopCompactor func()
 	// readErrors maps the name of an object to a function that returns the result of its reads.
 	readErrors sync.Map
 }
@@ -67,7 +69,7 @@ func startCluster(t *testing.T) *cluster {
 		})
 	}
 	c.stream = c.CreateTenant("acme", 0)
-	c.StartCompactor()
+	c.stopCompactor = c.StartCompactor()
 	c.startWriter("writer-0")
 	return c
 }
@@ -106,13 +108,17 @@ func (c *cluster) loseClaims() {
 	require.NoError(c.t, c.Metastore.RecordLoss(c.t.Context(), clusterview.Loss{Partition: 99, IsClaims: true, Time: time.Now()}))
 }
 
-// request is one attempt of a request. Each of ids is an event with that value in the field "id".
+// request is one attempt of a request. Each of ids is an event with that value in the field "id". With the eventIDField "email",
+// it also has a distinct value in that field.
 type request struct {
 	key string
 	ids []int64
 	// eventTime is that of the event with ID 0, and each ID adds a millisecond. If it is zero, the events have no time.
 	eventTime, firstAttempt, receiptTime time.Time
 	eventIDField, message                string
+	// A tenant's rules replace the values of redactedField, and drop the events with droppedIDs.
+	redactedField string
+	droppedIDs    []int64
 }
 
 // encodeRequest returns the record that a gateway appends. Zero times of the attempt stand for now.
@@ -128,6 +134,9 @@ func (c *cluster) encodeRequest(stream packmeta.Stream, r request) []byte {
 	events := make([]batch.Event, len(r.ids))
 	for row, id := range r.ids {
 		events[row] = batch.Event{Time: r.eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": stream.Tenant.ID, "message": r.message}}
+		if r.eventIDField == "email" {
+			events[row].Fields["email"] = fmt.Sprintf("user%d@example.com", id)
+		}
 		if r.eventTime.IsZero() {
 			events[row].Time = header.ReceiptTime
 			header.UntimedRows.Add(row)
@@ -135,7 +144,23 @@ func (c *cluster) encodeRequest(stream packmeta.Stream, r request) []byte {
 	}
 	rows := batch.FromEvents(events)
 	header.SetRequestTimes(rows.MeasureRequestTimes(header.UntimedRows, header.ReceiptTime, r.firstAttempt.UnixNano()))
-	return batch.AppendRecord(nil, header, rows)
+	if r.key == "" {
+		header.SetMayBeRegrouped()
+	}
+	encoded := batch.Record{Header: header, Batch: *rows}
+	if r.redactedField != "" || r.droppedIDs != nil {
+		var dropped batch.RowSet
+		for row, id := range r.ids {
+			if r.redactedField != "" {
+				events[row].Fields[r.redactedField] = "[redacted]"
+			}
+			if slices.Contains(r.droppedIDs, id) {
+				dropped.Add(row)
+			}
+		}
+		encoded.ReplaceRows(batch.FromEvents(events), dropped)
+	}
+	return batch.AppendRecord(nil, encoded.Header, &encoded.Batch)
 }
 
 func (c *cluster) appendRecord(partitionIndex int, data []byte) dedupclient.Location {

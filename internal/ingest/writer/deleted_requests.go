@@ -18,11 +18,11 @@ type coveredRequestSet struct {
 
 // deferCoveredResends defers each record that repeats an unreadable pointer that a deletion covers. Such a pointer may hold no claim, so
 // its resend would store the deleted events. An exclusive replay applies the deletion to it.
-func (w *writer) deferCoveredResends(ctx context.Context, scope *claimScope, records []record) {
+func (w *writer) deferCoveredResends(ctx context.Context, scope *claimScope, view *clusterview.View, records []record) {
 	if scope.IsExclusive {
 		return
 	}
-	view, covered, isRefreshed := w.Views.GetView(), w.coveredRequests.Load(), false
+	covered, isRefreshed := w.coveredRequests.Load(), false
 	for index := range records {
 		r := &records[index]
 		owner, exists := view.GetTenant(r.Tenant.ID)

@@ -1,8 +1,11 @@
 package writer
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,25 +13,45 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// eraseEvents returns once the files have only the rows in expectedIDs.
-func (c *cluster) eraseEvents(condition string, expectedIDs ...int64) {
+// newDeletionRequest selects the events that match condition and are not in the future.
+func (c *cluster) newDeletionRequest(condition string) *catalogclient.DeletionRequest {
+	now := time.Now()
 	predicate, err := deletion.EncodePredicate(plan.Request{SQL: "SELECT count(*) FROM logs WHERE " + condition})
 	require.NoError(c.t, err)
-	_, err = c.Catalog.CreateDeletion(c.t.Context(), &catalogclient.DeletionRequest{
-		Tenant: c.stream.Tenant, Deletion: api.Deletion{ID: "first", Table: c.stream.Table}, Predicate: predicate, MinTime: math.MinInt64, MaxTime: math.MaxInt64,
-	})
+	return &catalogclient.DeletionRequest{
+		Tenant: c.stream.Tenant, Deletion: api.Deletion{ID: "first", Table: c.stream.Table, CreatedAt: now}, Predicate: predicate, MinTime: math.MinInt64, MaxTime: now.UnixNano(),
+	}
+}
+
+func (c *cluster) hideEvents(condition string) {
+	_, err := c.Catalog.CreateDeletion(c.t.Context(), c.newDeletionRequest(condition))
 	require.NoError(c.t, err)
-	c.WaitUntil("the files are rewritten", func() bool { return slices.Equal(c.ReadIDs(c.stream), expectedIDs) })
+}
+
+// waitForErasure returns once the deletion has no entry, so that no file has its rows.
+func (c *cluster) waitForErasure() {
+	c.WaitUntil("the files are rewritten", func() bool {
+		return c.Controller.Entries.Sync(c.t.Context()) == nil && len(c.Controller.Entries.ListDeletions(c.stream.Tenant)) == 0
+	})
+}
+
+// eraseEvents returns once the files have only the rows in expectedIDs.
+func (c *cluster) eraseEvents(condition string, expectedIDs ...int64) {
+	c.hideEvents(condition)
+	c.waitForErasure()
+	require.Equal(c.t, expectedIDs, c.ReadIDs(c.stream))
 }
 
 func TestRegroupedRetryAfterALossOfClaimsBringsNoErasedEventBack(t *testing.T) {
 	t.Parallel()
-	now := time.Now().Truncate(time.Second)
+	now := time.Now().Truncate(time.Second).Add(-time.Second)
 	for name, original := range map[string]request{
 		"timed IDs":    {eventIDField: "id", eventTime: now},
 		"untimed IDs":  {eventIDField: "id"},
@@ -49,4 +72,151 @@ func TestRegroupedRetryAfterALossOfClaimsBringsNoErasedEventBack(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRegroupedRetryAfterTheWindowBringsNoDeletedEventBack(t *testing.T) {
+	t.Parallel()
+	then := time.Now().Truncate(time.Second).Add(-5 * testWindow)
+	for name, test := range map[string]struct {
+		original          request
+		retryMessage, key string
+	}{
+		"no keys":                 {original: request{eventTime: then}},
+		"timed IDs":               {original: request{eventIDField: "id", eventTime: then}, retryMessage: "changed", key: "new"},
+		"untimed IDs with an age": {original: request{eventIDField: "id", firstAttempt: then}, retryMessage: "changed", key: "new"},
+		"content keys":            {original: request{eventIDField: batch.ContentKeyField, eventTime: then}, key: "new"},
+		"IDs that a rule redacts": {original: request{eventIDField: "email", redactedField: "email", eventTime: then}, retryMessage: "changed", key: "new"},
+	} {
+		for _, state := range []string{"hidden", "erased"} {
+			t.Run(name+", "+state, func(t *testing.T) {
+				t.Parallel()
+				c, attempt := startCluster(t), test.original
+				attempt.ids, attempt.receiptTime = []int64{1, 2, 3, 4}, then.Add(time.Second)
+				c.commitRequests(sharedPartition, attempt)
+				if state == "hidden" {
+					c.stopCompactor()
+					c.hideEvents("id <> 3")
+				} else {
+					c.eraseEvents("id <> 3", 3)
+					require.NoError(t, c.Catalog.Compact(t.Context()))
+				}
+				c.expireClaims(time.Now().Add(-testWindow))
+				// Event 5 matches the condition and the time range, but was not stored at the time of the deletion.
+				attempt.ids, attempt.receiptTime, attempt.message, attempt.key = []int64{2, 4, 5, 6}, time.Time{}, test.retryMessage, test.key
+				c.commitRequests(sharedPartition, attempt)
+				if state == "hidden" {
+					c.StartCompactor()
+					c.waitForErasure()
+				}
+				c.requireIDs(0, 3, 5, 6)
+			})
+		}
+	}
+}
+
+func TestEventsThatCanBeNewAreStoredAfterADeletion(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Truncate(time.Second).Add(-5*testWindow)
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2, 3}, eventTime: then}, request{ids: []int64{4}, eventIDField: "id", receiptTime: then})
+	c.stopCompactor()
+	c.hideEvents("id <> 3")
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(sharedPartition,
+		request{ids: []int64{1}, eventTime: then, key: "a second import"},
+		request{ids: []int64{2}, eventTime: then, message: "another event at the same time"},
+		request{ids: []int64{3}, eventTime: then}, // It equals a row that is not deleted.
+		request{ids: []int64{4}, eventIDField: "id", key: "the ID is reused after the window"})
+	c.StartCompactor()
+	c.waitForErasure()
+	c.requireIDs(0, 1, 2, 3, 3, 4)
+}
+
+func TestDeletionThatIsExtendedAfterItsRewriteErasesTheLaterMatches(t *testing.T) {
+	t.Parallel()
+	c, eventTime := startCluster(t), time.Now().Add(-time.Minute)
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2}, eventTime: eventTime})
+	c.eraseEvents("id <> 2", 2)
+	readRecord := func() metastore.DeletionRecord {
+		record, err := c.Metastore.GetDeletion(t.Context(), c.stream.Tenant, "first")
+		require.NoError(t, err)
+		return record
+	}
+	c.WaitUntil("the record has left the first stage", func() bool { return readRecord().WaitingFor != api.StageFiles })
+	c.commitRequests(sharedPartition, request{ids: []int64{3}, eventTime: eventTime})
+	c.requireIDs(0, 2, 3)
+	c.stopCompactor()
+	extension := c.newDeletionRequest("id <> 2")
+	extension.CoveredSnapshot, extension.IsSettled = c.Controller.Entries.GetVersion().Snapshot, true
+	for range 2 { // A repeated request adds no entry.
+		_, err := c.Catalog.CreateDeletion(t.Context(), extension)
+		require.NoError(t, err)
+	}
+	record := readRecord()
+	require.Equal(t, []any{api.DeletionHidden, api.StageFiles, true}, []any{record.State, record.WaitingFor, record.IsSettled})
+	require.Greater(t, record.Snapshot, extension.CoveredSnapshot)
+	require.Len(t, c.Controller.Entries.ListDeletions(c.stream.Tenant), 1)
+	c.StartCompactor()
+	c.waitForErasure()
+	c.requireIDs(0, 2)
+}
+
+// countingCatalog counts the listings of lookups.
+type countingCatalog struct {
+	Catalog
+	listingCount atomic.Int64
+}
+
+func (c *countingCatalog) ListLookupFiles(ctx context.Context, request catalogclient.LookupRequest) ([]catalogclient.File, error) {
+	c.listingCount.Add(1)
+	return c.Catalog.ListLookupFiles(ctx, request)
+}
+
+func TestEventsAfterADeletionAndThoseOfOtherTenantsAreNotLookedUp(t *testing.T) {
+	t.Parallel()
+	c, eventTime := startCluster(t), time.Now().Add(-time.Minute)
+	other, catalog := c.CreateTenant("other", 0), &countingCatalog{Catalog: c.Catalog}
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2}, eventTime: eventTime})
+	c.eraseEvents("id = 1", 2)
+	c.dependencies.Catalog = catalog
+	c.startWriter("writer-1")
+	c.appendRecord(otherPartition, c.encodeRequest(other, request{ids: []int64{1}, eventTime: eventTime}))
+	c.commitRequests(otherPartition, request{ids: []int64{3}, eventTime: time.Now()}, request{ids: []int64{4}, eventIDField: "id"})
+	c.requireIDs(0, 2, 3, 4)
+	require.Zero(t, catalog.listingCount.Load())
+}
+
+// delayedViews returns a fixed view, if it has one, until a caller waits for a revision.
+type delayedViews struct {
+	*metastore.Watcher
+	fixed atomic.Pointer[clusterview.View]
+}
+
+func (v *delayedViews) GetView() *clusterview.View {
+	return cmp.Or(v.fixed.Load(), v.Watcher.GetView())
+}
+
+func (v *delayedViews) WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error) {
+	if fixed := v.fixed.Load(); fixed != nil && fixed.Revision < revision {
+		v.fixed.Store(nil)
+	}
+	return v.Watcher.WaitForRevision(ctx, revision)
+}
+
+func TestWriterWhoseViewLacksADeletionStoresNoDeletedEventOfALostPayload(t *testing.T) {
+	t.Parallel()
+	c, lost := startCluster(t), request{key: "lost", ids: []int64{1, 2}, eventTime: time.Now().Add(-time.Minute)}
+	_, pointer := c.uploadRequest(lost)
+	c.loseObject(pointer.Object.FormatName())
+	c.appendRecord(sharedPartition, pointer.Encode())
+	c.waitForCommit(sharedPartition)
+	views := &delayedViews{Watcher: c.Metastore.WatchView("")}
+	c.dependencies.Views = views
+	c.startWriter("writer-1")
+	c.commitRequests(otherPartition, request{ids: []int64{3}})
+	views.fixed.Store(views.GetView())
+	c.hideEvents("id = 1")
+	c.commitRequests(otherPartition, lost)
+	views.fixed.Store(nil)
+	require.NotContains(t, c.ReadIDs(c.stream), int64(1))
+	c.requireIDs(0, 2, 3)
 }

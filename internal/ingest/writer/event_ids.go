@@ -10,7 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// identifiedRecord is a record whose events have IDs.
+// identifiedRecord is a record whose events have IDs, or include deleted ones.
 type identifiedRecord struct {
 	*record
 	// claimedRows holds the row of each of the record's claims.
@@ -78,7 +78,7 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 	var keys []batch.EventKey
 	for index := range records {
 		r := identifiedRecord{record: &records[index], lostRows: records[index].storedRows}
-		if r.EventIDField == "" || r.err != nil {
+		if r.EventIDField == "" && len(r.lostRows) == 0 || r.err != nil {
 			continue
 		}
 		if keys, r.err = decodeEventKeys(keys[:0], r.payload, &decoded, appendKeys); r.err != nil {
@@ -103,17 +103,15 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 	return identified, claims
 }
 
-// removeLostRows replaces the payload and the header, unless it fails. The key columns take the place of the header's EventIDField.
-// decoded is scratch space.
+// removeLostRows replaces the payload and the header, unless it fails. decoded is scratch space.
 func (r *identifiedRecord) removeLostRows(decoded *batch.Record) (err error) {
 	defer recoverAsError(&err)
 	if err := decoded.Decode(r.payload); err != nil {
 		return err
 	}
-	header := r.Header
-	header.EventIDField = ""
-	payload := slices.Clone(batch.AppendRecord(nil, header, decoded.AddKeyColumns().CopyWithoutRows(r.lostRows))) // The original has the capacity of the uncompressed batch.
-	if header, err = batch.DecodeHeader(payload); err == nil {
+	payload := decoded.EncodeWithoutRows(r.lostRows)
+	header, err := batch.DecodeHeader(payload)
+	if err == nil {
 		r.Header, r.payload = header, payload
 	}
 	return err

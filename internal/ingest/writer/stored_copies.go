@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/writer/lookup"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -29,6 +30,8 @@ type streamLookup struct {
 	// requestIndexes has the index of each of records in query.Requests, or -1. events is parallel to it.
 	requestIndexes []int
 	events         []batch.MatchedEvents
+	// erasureRows has, for each of records, the row of each of its elements of query.Erasures.
+	erasureRows [][]int
 
 	// result and err are set before done is closed.
 	result lookup.Result
@@ -37,7 +40,7 @@ type streamLookup struct {
 }
 
 // dropStoredCopies drops the requests that are in the stored files, and sets the storedRows of the others. It searches only for
-// what may have no claim any more. A record whose lookup outlasts scope.timeout is deferred, so age never causes a refusal.
+// what may have no claim any more, and for what may be deleted. A record whose lookup outlasts scope.timeout is deferred, so age never causes a refusal.
 //
 // REQUIRES: each record has won the claim of its request. An earlier copy has then lost its claim, so it is committed or will claim again.
 func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, records []record) ([]record, error) {
@@ -48,10 +51,15 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 	if err != nil {
 		return records, err
 	}
+	view, err := w.Views.WaitForRevision(ctx, horizon.DeletionRevision)
+	if err != nil {
+		return records, err
+	}
+	w.deferCoveredResends(ctx, scope, view, records)
 	for index := range records {
 		records[index].isPastWindow = scope.isLate && horizon.ExpiryRevision > 0 && records[index].ReceiptTime < horizon.ExpiredUntil.UnixNano()
 	}
-	lookups := planLookups(records, horizon, scope.isLate || scope.IsExclusive)
+	lookups := planLookups(records, view, horizon, scope.isLate || scope.IsExclusive)
 	waitContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
 	for _, l := range lookups {
@@ -74,7 +82,7 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 }
 
 // planLookups returns a lookup for each stream that needs one. With ignoresClaims, every record does.
-func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims bool) map[packmeta.Stream]*streamLookup {
+func planLookups(records []record, view *clusterview.View, horizon metastore.ClaimHorizon, ignoresClaims bool) map[packmeta.Stream]*streamLookup {
 	// Any request or event can have a copy without a claim up to commonRevision. Up to ExpiryRevision, only an old request can.
 	commonRevision := horizon.LossRevision
 	if ignoresClaims {
@@ -93,7 +101,9 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 		if r.EventIDField != "" && (isSkipped || horizon.MayHaveExpired(r.ReceiptTime)) { // A partition or a suspended gateway has held it, and a regrouped retry may be stored.
 			comparesEvents, maxRevision = true, max(maxRevision, horizon.ExpiryRevision)
 		}
-		if r.err != nil || maxRevision == 0 || !isIDStored && !comparesEvents {
+		comparesRequest := isIDStored && maxRevision > 0
+		erasureBounds, erasureRevision := planErasureLookup(r, view, horizon)
+		if r.err != nil || !comparesRequest && !comparesEvents && erasureRevision == 0 {
 			continue
 		}
 		l := lookups[r.getStream()]
@@ -101,17 +111,23 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 			l = &streamLookup{query: lookup.Query{Stream: r.getStream()}, done: make(chan struct{})}
 			lookups[r.getStream()] = l
 		}
-		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision)
+		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision, erasureRevision)
 		bounds := batch.ReceiptBounds{MinTime: horizon.GetEarliestReceipt(r.location.Partition, times.SentTime)}
 		bounds.MinIDTime, bounds.MaxIDTime = horizon.GetSharedWindow(r.location.Partition, r.ReceiptTime)
-		l.addRecord(r, comparesEvents, bounds)
+		l.addRecord(r, comparesRequest, comparesEvents, bounds)
+		var queries []batch.FingerprintQuery
+		var rows []int
+		if erasureRevision > 0 && r.err == nil {
+			queries, rows, r.err = listErasureQueries(r.payload, erasureBounds)
+		}
+		l.query.Erasures, l.erasureRows = append(l.query.Erasures, queries...), append(l.erasureRows, rows)
 	}
 	return lookups
 }
 
-func (l *streamLookup) addRecord(r *record, comparesEvents bool, bounds batch.ReceiptBounds) {
+func (l *streamLookup) addRecord(r *record, comparesRequest, comparesEvents bool, bounds batch.ReceiptBounds) {
 	requestIndex := -1
-	if times, isIDStored := r.GetRequestTimes(); isIDStored {
+	if times, _ := r.GetRequestTimes(); comparesRequest {
 		query := segment.RequestQuery{ID: r.RequestID, MinAnchorTime: times.AnchorTime, MaxAnchorTime: times.AnchorTime}
 		if !times.IsTimed {
 			query.MinAnchorTime, query.MaxAnchorTime = bounds.MinTime, math.MaxInt64
@@ -172,9 +188,16 @@ func (l *streamLookup) applyResult(ctx context.Context) error {
 	default:
 		return ctx.Err()
 	}
+	isErased := l.result.IsErased
 	for index := 0; l.err == nil && index < len(l.records); index++ {
 		r, requestIndex := l.records[index], l.requestIndexes[index]
 		r.isStored, r.storedRows = requestIndex >= 0 && l.result.IsRequestStored[requestIndex], l.events[index].FindStoredRows(l.result.EventMatches)
+		for _, row := range l.erasureRows[index] {
+			if isErased[0] {
+				r.storedRows.Add(row)
+			}
+			isErased = isErased[1:]
+		}
 	}
 	return l.err
 }

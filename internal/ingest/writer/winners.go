@@ -98,7 +98,6 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 			winners = append(winners, r)
 		}
 	}
-	w.deferCoveredResends(ctx, scope, winners)
 	return winners, nil
 }
 

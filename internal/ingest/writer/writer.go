@@ -62,12 +62,18 @@ type Catalog interface {
 	ListCoveredRecords(ctx context.Context) ([]packmeta.QuarantinedRecord, error)
 }
 
+// Views is the part of [metastore.Watcher] that a writer uses.
+type Views interface {
+	clusterview.ViewSource
+	WaitForRevision(ctx context.Context, revision int64) (*clusterview.View, error)
+}
+
 // Dependencies are the clients of the other roles.
 type Dependencies struct {
 	Partitions metastore.PartitionStore
 	Entries    metastore.EntryStore
 	Tenants    metastore.TenantStore
-	Views      clusterview.ViewSource
+	Views      Views
 	Queue      queue.Client
 	Claimer    dedupclient.Claimer
 	Objects    *objstore.Store

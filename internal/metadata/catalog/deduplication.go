@@ -21,10 +21,11 @@ func (s *server) serveLookupFiles(ctx context.Context, request *catalogclient.Lo
 func (r *Replica) listLookupFiles(ctx context.Context, request *catalogclient.LookupRequest, job loadJob) (files []catalogclient.File, err error) {
 	start, end := request.MinTime, min(request.MaxTime, catalogclient.MaxTime-1)+1
 	var list fileList
+	var deletions catalogclient.Deletions
 	sealed, err := r.loadSections(ctx, job, func() []sectionRef {
 		r.mutex.RLock()
 		defer r.mutex.RUnlock()
-		list = r.streams[request.Stream]
+		list, deletions = r.streams[request.Stream], r.deletions.selectDeletions(request.Stream, 0)
 		return slices.DeleteFunc(selectSections(r.sealed[request.Stream].sections, start, end), func(section sectionRef) bool {
 			return section.manifest.Segments[section.item].OldestRevision > request.MaxRevision
 		})
@@ -40,7 +41,9 @@ func (r *Replica) listLookupFiles(ctx context.Context, request *catalogclient.Lo
 			files = append(files, chunk.files[index].toFile())
 		}
 	}
-	return slices.DeleteFunc(files, func(file catalogclient.File) bool { return file.OldestRevision > request.MaxRevision }), nil
+	files = slices.DeleteFunc(files, func(file catalogclient.File) bool { return file.OldestRevision > request.MaxRevision })
+	(&catalogclient.Listing{Files: files, Deletions: deletions}).AttachDeletions()
+	return files, nil
 }
 
 func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[]packmeta.QuarantinedRecord, error) {

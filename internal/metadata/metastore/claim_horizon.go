@@ -36,6 +36,8 @@ type ClaimHorizon struct {
 	ExpiryRevision int64 `json:"-"`
 	// LossRevision follows the commits of all records whose claims are lost or ambiguous. It is 0 once those claims would have expired.
 	LossRevision int64 `json:"-"`
+	// DeletionRevision is that of the last deletion of any tenant's events. A view that includes it says whose events may be deleted.
+	DeletionRevision int64 `json:"-"`
 }
 
 // MayHaveExpired reports whether the claim of a request that was first sent at sentTime, in Unix nanoseconds, may have expired.
@@ -106,7 +108,7 @@ func (l *Leadership) InitializeClaimHorizon(ctx context.Context, now time.Time, 
 
 // ReadClaimHorizon returns the current horizon.
 func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHorizon, err error) {
-	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(schema.LossesKey)}, nil)
+	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(schema.LossesKey), clientv3.OpGet(lastEventDeletionKey)}, nil)
 	if err != nil {
 		return horizon, fmt.Errorf("read the claim horizon: %w", err)
 	}
@@ -118,6 +120,7 @@ func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHori
 			horizon.ExpiryRevision = stored.ModRevision
 		}
 	}
+	horizon.DeletionRevision = etcdclient.GetFirstResult(response, 2).GetModRevision()
 	storedLosses := etcdclient.GetFirstResult(response, 1)
 	losses, err := schema.DecodeLosses(storedLosses)
 	// The loss of a data partition counts too: it reuses offsets, so a retry can have the location in the claim of its stored copy.

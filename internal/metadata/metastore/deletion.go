@@ -22,6 +22,9 @@ const (
 	erasedDeletionPrefix  = schema.RootPrefix + "erased-deletions/"
 )
 
+// lastEventDeletionKey is written with each new Snapshot of a deletion. See [ClaimHorizon.DeletionRevision].
+const lastEventDeletionKey = schema.RecordPrefix + "last-event-deletion"
+
 // MaxErasedDeletions is the number of finished deletions whose records a tenant keeps.
 const MaxErasedDeletions = 500
 
@@ -29,8 +32,10 @@ const MaxErasedDeletions = 500
 type DeletionRecord struct {
 	api.Deletion
 	Tenant tenant.Ref `json:"tenant"`
-	// Snapshot is the first that hid the events.
+	// Snapshot is the first that hid all events: the revision of the deletion's last entry.
 	Snapshot int64 `json:"snapshot"`
+	// IsSettled means that Snapshot covers each match that a writer has committed without knowing of the deletion.
+	IsSettled bool `json:"settled,omitempty"`
 	// MinTime and MaxTime bound _time inclusively, in Unix nanoseconds.
 	MinTime int64 `json:"min_time"`
 	MaxTime int64 `json:"max_time"`
@@ -90,14 +95,16 @@ func (c RecordStore) CountPendingDeletions(ctx context.Context, owner tenant.Ref
 	return response.Count, nil
 }
 
-// CreateDeletionRecord stores record unless its ID exists, and with it raises [tenant.Tenant.DeletionSnapshot]. It is allowed in a full
-// store, since a deletion frees space.
+// CreateDeletionRecord stores record unless its ID exists with the same or a later Snapshot, and with it raises
+// [tenant.Tenant.DeletionSnapshot]. It is allowed in a full store, since a deletion frees space.
 func (l *Leadership) CreateDeletionRecord(ctx context.Context, record DeletionRecord) error {
 	pendingKey, erasedKey := formatDeletionKeys(record.Tenant, record.ID)
 	tenantKey := schema.TenantPrefix + record.Tenant.ID
 	_, err := l.updateKeys(ctx, []string{pendingKey, erasedKey, tenantKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
-		if current[pendingKey] != nil || current[erasedKey] != nil {
-			return nil, nil
+		if stored := cmp.Or(current[pendingKey], current[erasedKey]); stored != nil {
+			if previous, err := schema.DecodeValue[DeletionRecord](stored); err != nil || previous.Snapshot >= record.Snapshot {
+				return nil, err
+			}
 		}
 		if current[tenantKey] == nil {
 			return nil, metaapi.NewNotFoundError("tenant", record.Tenant.ID)
@@ -106,7 +113,13 @@ func (l *Leadership) CreateDeletionRecord(ctx context.Context, record DeletionRe
 		}
 		value, err := planTenantRewrite(current[tenantKey])
 		value.DeletionSnapshot = max(value.DeletionSnapshot, record.Snapshot)
-		return append(current.PlanPut(tenantKey, schema.EncodeValue(value)), clientv3.OpPut(pendingKey, schema.EncodeValue(record))), err
+		value.MaxDeletedTime, value.LastDeletionTime = max(value.MaxDeletedTime, record.MaxTime), max(value.LastDeletionTime, record.CreatedAt.UnixNano())
+		operations := append(current.PlanPut(tenantKey, schema.EncodeValue(value)),
+			clientv3.OpPut(pendingKey, schema.EncodeValue(record)), clientv3.OpPut(lastEventDeletionKey, schema.EncodeValue(struct{}{})))
+		if current[erasedKey] != nil {
+			operations = append(operations, clientv3.OpDelete(erasedKey))
+		}
+		return operations, err
 	})
 	return err
 }

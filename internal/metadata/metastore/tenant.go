@@ -24,6 +24,8 @@ type storedTenant struct {
 	Nonce            string        `json:"nonce,omitempty"`
 	IsSuspended      bool          `json:"suspended,omitempty"`
 	DeletionSnapshot int64         `json:"deletion_snapshot,omitempty"`
+	MaxDeletedTime   int64         `json:"max_deleted_time,omitempty"`
+	LastDeletionTime int64         `json:"last_deletion_time,omitempty"`
 	RulesDigest      string        `json:"rules_digest,omitempty"`
 	// These tell a limit that was set from an equal one that follows the event rate.
 	HasExplicitBurst    bool `json:"explicit_burst,omitempty"`
@@ -65,6 +67,8 @@ func (s storedTenant) toTenant(id string, createRevision, modRevision int64) ten
 		Nonce:            s.Nonce,
 		IsSuspended:      s.IsSuspended,
 		DeletionSnapshot: s.DeletionSnapshot,
+		MaxDeletedTime:   s.MaxDeletedTime,
+		LastDeletionTime: s.LastDeletionTime,
 		RulesDigest:      s.RulesDigest,
 		RetentionHistory: resolveHistory(s.RetentionHistory, modRevision),
 		TableRetentions:  resolveTableHistories(s.TableRetentions, modRevision),
@@ -156,6 +160,7 @@ func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTena
 	previous, err := decodeTenant(stored)
 	next := newStoredTenant(limits, previous.Nonce)
 	next.IsSuspended, next.DeletionSnapshot, next.RulesDigest = previous.IsSuspended, previous.DeletionSnapshot, previous.RulesDigest
+	next.MaxDeletedTime, next.LastDeletionTime = previous.MaxDeletedTime, previous.LastDeletionTime
 	next.RetentionHistory = previous.GetDefaultRetentionPolicy().PlanChange(next.Limits.Retention, limits.Retention != 0)
 	next.TableRetentions = planTableRetentions(&previous, next.Limits.Tables)
 	if previous.Incarnation != uint64(stored.CreateRevision) {

@@ -1,5 +1,5 @@
-// Package deletion encodes the predicate of a request to delete events, and compiles it for the query workers that hide those events
-// and the compactors that remove them. docs/formats/deletion.md specifies the object.
+// Package deletion encodes the predicate of a request to delete events, and compiles it for the query workers that hide those events,
+// the compactors that remove them and the writers that recognize their retries. docs/formats/deletion.md specifies the object.
 package deletion
 
 import (

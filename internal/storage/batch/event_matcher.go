@@ -18,7 +18,7 @@ type ReceiptBounds struct {
 }
 
 // EventMatcher finds the events with keys that are among stored rows. It stands in for claims that have expired or are lost: files
-// do not hold event keys. The zero value has no events. After the last AddRecord, it is safe for concurrent use.
+// hold only the event keys that their rows do not show. The zero value has no events. After the last AddRecord, it is safe for concurrent use.
 type EventMatcher struct {
 	// indexes maps an identity to its index in patterns.
 	indexes  map[eventIdentity]int
@@ -45,12 +45,15 @@ var untimedContentCode = wholeEventScheme.computeCode() | untimedFlag
 type MatchedEvents []matchedEvent
 
 type matchedEvent struct {
+	// row can be droppedRow.
 	row int
+	// keyPatternIndex is the pattern that only a fingerprint of the event's key matches.
+	keyPatternIndex int
 	// patternIndexes are alternatives, and may be equal.
 	patternIndexes [2]int
 	// occurrence is the number of earlier equal events in the record that count as different ones.
 	occurrence int
-	// needsAnchor is set if the event's key includes the record's anchor, which consists of the events with isInAnchor.
+	// These are those of the keyedEvent.
 	needsAnchor, isInAnchor bool
 }
 
@@ -59,39 +62,30 @@ func (m *EventMatcher) AddRecord(r *Record, bounds ReceiptBounds) (events Matche
 	if m.indexes == nil {
 		m.indexes, m.minUntimedTime = map[eventIdentity]int{}, math.MaxInt64
 	}
-	hashesByScheme, occurrenceCounts := map[keyScheme][]xxh3.Uint128{}, map[int]int{}
-	hashRow := func(scheme keyScheme, row int) xxh3.Uint128 {
-		if hashesByScheme[scheme] == nil {
-			if hashesByScheme[scheme] = scheme.hashRows(&r.Batch); !slices.Contains(m.schemes, scheme) {
-				m.schemes = append(m.schemes, scheme)
-			}
+	addScheme := func(scheme keyScheme) {
+		if !slices.Contains(m.schemes, scheme) {
+			m.schemes = append(m.schemes, scheme)
 		}
-		return hashesByScheme[scheme][row]
 	}
-	keyed, excludedRows := r.findKeyedRows(), r.getContentKeyExcludedRows()
-	uidRows, anchorRow := r.Batch.FindRecordUIDRows(), r.Batch.findAnchorRow(excludedRows)
-	for row, unixNanos := range r.Batch.Times {
-		scheme, hasKey := keyed.getScheme(row)
-		if !hasKey {
-			continue
-		}
-		event := matchedEvent{
-			row: row, needsAnchor: scheme == wholeEventScheme && !uidRows.Contains(row), isInAnchor: anchorRow >= 0 && r.Batch.isInAnchor(row, anchorRow, excludedRows),
-		}
-		code, hash := scheme.computeCode(), hashRow(scheme, row)
-		if unixNanos == r.ReceiptTime {
+	occurrenceCounts, getContentHashes := map[int]int{}, sync.OnceValue(func() []xxh3.Uint128 { return wholeEventScheme.hashRows(&r.Batch) })
+	for _, sent := range r.describeKeyedEvents() {
+		addScheme(sent.scheme)
+		event, code := matchedEvent{row: sent.row, needsAnchor: sent.needsAnchor, isInAnchor: sent.isInAnchor}, sent.scheme.computeCode()
+		if sent.unixNanos == r.ReceiptTime {
 			m.hasUntimed, m.minUntimedTime = true, min(m.minUntimedTime, bounds.MinTime)
-			event.patternIndexes = [2]int{
-				m.addPattern(eventIdentity{code: untimedContentCode, hash: hashRow(wholeEventScheme, row)}, bounds.MinTime, math.MaxInt64),
-				m.addPattern(eventIdentity{code: code | untimedFlag, hash: hash}, bounds.MinIDTime, bounds.MaxIDTime),
+			index := m.addPattern(eventIdentity{code: code | untimedFlag, hash: sent.hash}, bounds.MinIDTime, bounds.MaxIDTime)
+			event.patternIndexes, event.keyPatternIndex = [2]int{index, index}, m.addPattern(r.computeKeyIdentity(sent), bounds.MinIDTime, bounds.MaxIDTime)
+			if !sent.isAltered && sent.row != droppedRow {
+				addScheme(wholeEventScheme)
+				event.patternIndexes[0] = m.addPattern(eventIdentity{code: untimedContentCode, hash: getContentHashes()[sent.row]}, bounds.MinTime, math.MaxInt64)
 			}
 		} else {
-			keyTime, _ := r.getKeyTime(row)
-			for index, rowTime := range [2]int64{unixNanos, keyTime} {
-				event.patternIndexes[index] = m.addPattern(eventIdentity{code, hash, rowTime}, rowTime, rowTime)
+			for index, rowTime := range [2]int64{sent.unixNanos, sent.keyTime} {
+				event.patternIndexes[index] = m.addPattern(eventIdentity{code, sent.hash, rowTime}, rowTime, rowTime)
 			}
+			event.keyPatternIndex = m.addPattern(r.computeKeyIdentity(sent), sent.keyTime, sent.keyTime)
 		}
-		if scheme == wholeEventScheme {
+		if sent.scheme == wholeEventScheme {
 			event.occurrence = occurrenceCounts[event.patternIndexes[0]]
 			occurrenceCounts[event.patternIndexes[0]]++
 		}
@@ -179,14 +173,14 @@ func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 }
 
 // FindStoredRows returns the rows of the record whose events have a match of their own in counts. Equal lines of different
-// requests are different events, so one that needs the anchor counts only if the whole anchor has matches.
+// requests are different events, so one that needs the anchor counts only if the whole anchor has matches, or its key has.
 func (e MatchedEvents) FindStoredRows(counts MatchCounts) (rows RowSet) {
 	hasMatch := func(event matchedEvent) bool {
-		return event.occurrence < max(counts[event.patternIndexes[0]], counts[event.patternIndexes[1]])
+		return counts[event.keyPatternIndex] > 0 || event.occurrence < max(counts[event.patternIndexes[0]], counts[event.patternIndexes[1]])
 	}
 	isAnchorStored := !slices.ContainsFunc(e, func(event matchedEvent) bool { return event.isInAnchor && !hasMatch(event) })
 	for _, event := range e {
-		if hasMatch(event) && (isAnchorStored || !event.needsAnchor) {
+		if event.row != droppedRow && hasMatch(event) && (isAnchorStored || !event.needsAnchor || counts[event.keyPatternIndex] > 0) {
 			rows.Add(event.row)
 		}
 	}

@@ -22,6 +22,10 @@ const (
 	hiddenNamePrefix = "\xff"
 	// untimedFlag marks a row whose time is its receipt time.
 	untimedFlag = 1
+
+	// These codes occur only in fingerprints. Those of schemes are not negative.
+	eventKeyCode      = -2
+	erasedContentCode = -4
 )
 
 // IsHiddenColumn reports whether name belongs to a column that Zorvane adds to the fields of events.
@@ -134,7 +138,7 @@ type Fingerprint struct {
 
 // eventIdentity is the part of an event's key that its stored row still shows.
 type eventIdentity struct {
-	// code is a value of [KeySchemeName].
+	// code is a value of [KeySchemeName], or one of the codes of fingerprints.
 	code int64
 	hash xxh3.Uint128
 	// unixNanos is 0 if code has untimedFlag.
@@ -154,7 +158,7 @@ func (e eventIdentity) computeFingerprintID() RequestID {
 	return xxh3.Hash128(input).Bytes()
 }
 
-// ListRowFingerprints returns the fingerprint of each row that has a [KeySchemeName]. They replace rows that are erased.
+// ListRowFingerprints returns the fingerprint of each row that has a [KeySchemeName].
 func (b *Batch) ListRowFingerprints() []Fingerprint {
 	return b.listFingerprints(b.findHiddenColumn(KeySchemeName).Rows, func(_ int, row uint32) int64 { return b.Times[row] })
 }

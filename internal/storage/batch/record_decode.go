@@ -85,6 +85,17 @@ func (r *reader) readVarints(values []int64, count int) []int64 {
 	return values
 }
 
+// readTimes reads count differences into the buffer of times, and returns the times in nanoseconds.
+func (r *reader) readTimes(times []int64, count int, timeUnit int64) []int64 {
+	times = r.readVarints(times, count)
+	previous := int64(0)
+	for i, difference := range times {
+		previous += difference
+		times[i] = previous * timeUnit
+	}
+	return times
+}
+
 // decodeBody decodes r.body into r.Batch. It verifies every length, row and
 // code, so a consumer cannot index out of range. The checksum protects the
 // invariants that only affect results, such as distinct dictionary entries.
@@ -103,12 +114,7 @@ func (r *Record) decodeBody(version byte, packedSection []byte) error {
 	if names := input.readBytes(input.readCount(input.remaining())); r.names != string(names) {
 		r.names = string(names)
 	}
-	events.Times = packed.readVarints(events.Times, r.RowCount)
-	previous := int64(0)
-	for i, difference := range events.Times {
-		previous += difference
-		events.Times[i] = previous * timeUnit
-	}
+	events.Times = packed.readTimes(events.Times, r.RowCount, timeUnit)
 	if input.hasFailed || packed.hasFailed || r.ColumnCount > input.remaining()/minColumnBytes {
 		return fmt.Errorf("%w: invalid names or times", ErrCorruptRecord)
 	}

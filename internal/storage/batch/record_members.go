@@ -42,6 +42,16 @@ func (m Members) GetUint(tag MemberTag) uint64 {
 	return number
 }
 
+// copyWithout returns the members whose tags are not in tags.
+func (m Members) copyWithout(tags ...MemberTag) (remaining Members) {
+	for input := (reader{data: m}); input.remaining() > 0; {
+		if tag, value := input.readMember(); !slices.Contains(tags, tag) {
+			remaining = remaining.Append(tag, value)
+		}
+	}
+	return remaining
+}
+
 // readMember requires r.remaining() > 0.
 func (r *reader) readMember() (MemberTag, []byte) {
 	tag := MemberTag(r.readBytes(1)[0])

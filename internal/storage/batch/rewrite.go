@@ -22,14 +22,25 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 		}
 	}
 	if r.EventIDField != "" {
-		var encoded []byte
+		var keys, events []byte
 		altered := r.findAlteredIdentities(edited, dropped)
 		for _, key := range r.AppendEventKeys(nil) {
 			if row := int(key.Row); !dropped.Contains(row) {
-				encoded, keyCount = append(appendFlag(appendCount(encoded, newRows[row]), altered.Contains(row)), key.Key[:]...), keyCount+1
+				keys, keyCount = append(appendFlag(appendCount(keys, newRows[row]), altered.Contains(row)), key.Key[:]...), keyCount+1
 			}
 		}
-		r.Members = r.Members.Append(originalKeysTag, encoded)
+		if len(altered) > 0 {
+			for _, event := range r.describeKeyedEvents() {
+				if event.isAltered = altered.Contains(event.row); !dropped.Contains(event.row) {
+					event.row = newRows[event.row]
+				} else if event.row = droppedRow; !event.isInAnchor {
+					continue
+				}
+				events = appendOriginalEvent(events, event)
+			}
+			r.Members = r.Members.Append(originalEventsTag, events)
+		}
+		r.Members = r.Members.Append(originalKeysTag, keys)
 	}
 	if r.Batch = *edited; keptCount == len(newRows) {
 		return keyCount
@@ -51,7 +62,7 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 }
 
 // findAlteredIdentities returns the rows whose stored form no longer shows everything that their keys are made of. An equal stored row
-// then proves no duplicate.
+// then proves no duplicate, so the file gets a fingerprint of each such key.
 func (r *Record) findAlteredIdentities(edited *Batch, dropped RowSet) (altered RowSet) {
 	keyed := r.findKeyedRows()
 	findChangedRows := func(scheme keyScheme) (changed RowSet) {
@@ -87,7 +98,7 @@ func (r *Record) findAlteredIdentities(edited *Batch, dropped RowSet) (altered R
 	return altered
 }
 
-// readOriginalKeys appends the keys that [Record.ReplaceRows] has stored, if it was called. unaltered has the rows that stored files can match.
+// readOriginalKeys appends the keys that [Record.ReplaceRows] has stored, if it was called. unaltered has the rows that show their keys.
 func (h *Header) readOriginalKeys(keys []EventKey) (_ []EventKey, unaltered RowSet, isPresent bool) {
 	encoded, isPresent := h.Members.Get(originalKeysTag)
 	for input := (reader{data: encoded}); input.remaining() > 0; {

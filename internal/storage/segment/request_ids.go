@@ -23,6 +23,14 @@ const (
 	maxRequestBlockSize                  = maxBlockRequestCount * (binary.MaxVarintLen64 + requestSuffixSize)
 )
 
+// The fingerprints of an erased row can be larger than that row was.
+const (
+	// MaxSizePerErasedRow bounds their size in a file.
+	MaxSizePerErasedRow = 3 * (binary.MaxVarintLen64 + requestSuffixSize)
+	// MemoryPerErasedRow is about their size in a [RequestIDSet] while it grows.
+	MemoryPerErasedRow = 64
+)
+
 // requestEntry is one stored request ID. The high bits of key are the bucket of the request's anchor time, and the low bits start the ID.
 type requestEntry struct {
 	key    int64
@@ -69,12 +77,13 @@ func (s *RequestIDSet) AddRecord(record *batch.Record) *batch.Batch {
 	rows := record.AddKeyColumns()
 	s.AddRequest(&record.Header)
 	s.addFingerprints(rows.ListKeyTimeFingerprints())
+	s.addFingerprints(record.ListKeyFingerprints())
 	return rows
 }
 
-// AddErasedRows inserts a fingerprint for each of rows that has an event key, so that no lookup misses its event. rows has all columns.
+// AddErasedRows inserts the fingerprints of rows, so that no lookup misses their events. rows has all columns.
 func (s *RequestIDSet) AddErasedRows(rows *batch.Batch) {
-	s.addFingerprints(rows.ListRowFingerprints())
+	s.addFingerprints(rows.ListErasedFingerprints())
 }
 
 func (s *RequestIDSet) addFingerprints(fingerprints []batch.Fingerprint) {

@@ -1,4 +1,4 @@
-// Package lookup searches a tenant's stored files for requests and events whose claims have expired or are lost.
+// Package lookup searches a tenant's stored files for requests and events whose claims have expired or are lost, and for deleted events.
 package lookup
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -38,6 +39,8 @@ type Query struct {
 	MaxRevision int64
 	Requests    []segment.RequestQuery
 	Events      batch.EventMatcher
+	// Erasures has fingerprints of deleted events.
+	Erasures []batch.FingerprintQuery
 }
 
 // Result is what the files of one snapshot hold.
@@ -45,6 +48,8 @@ type Result struct {
 	// IsRequestStored is parallel to [Query.Requests].
 	IsRequestStored []bool
 	EventMatches    batch.MatchCounts
+	// IsErased is parallel to [Query.Erasures]. A row that a deletion hides counts as erased.
+	IsErased []bool
 }
 
 // Finder runs lookups. It is safe for concurrent use.
@@ -69,9 +74,11 @@ func NewFinder(catalog Catalog, objects *objstore.Store, logger *slog.Logger) *F
 // search is one pass of a query over the files of one listing.
 type search struct {
 	*Finder
-	query     *Query
-	decodeJob *fairqueue.Job
-	// ids has query.Requests, and then a fingerprint for each of patternIndexes.
+	query           *Query
+	decodeJob       *fairqueue.Job
+	predicates      *deletion.PredicateSet
+	getErasureIndex func() *erasureIndex
+	// ids has query.Requests, query.Erasures, and then a fingerprint for each of patternIndexes.
 	ids            []segment.RequestQuery
 	patternIndexes []int
 
@@ -86,6 +93,9 @@ func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
 	request := catalogclient.LookupRequest{Stream: query.Stream, MaxRevision: query.MaxRevision}
 	request.MinTime, request.MaxTime = query.Events.GetTimeRange()
 	ids := slices.Clip(query.Requests)
+	for _, fingerprint := range query.Erasures {
+		ids = append(ids, segment.RequestQuery(fingerprint))
+	}
 	var patternIndexes []int
 	for patternIndex, fingerprint := range query.Events.IterateFingerprints() {
 		ids, patternIndexes = append(ids, segment.RequestQuery(fingerprint)), append(patternIndexes, patternIndex)
@@ -107,7 +117,8 @@ func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
 		}
 		previous = &search{
 			Finder: f, query: query, ids: ids, patternIndexes: patternIndexes, decodeJob: f.decodeSlots.NewJob(query.Stream.Tenant.ID, 1),
-			Result: Result{IsRequestStored: make([]bool, len(query.Requests)), EventMatches: batch.MatchCounts{}},
+			predicates: deletion.NewPredicateSet(f.objects), getErasureIndex: sync.OnceValue(func() *erasureIndex { return newErasureIndex(query.Erasures) }),
+			Result: Result{IsRequestStored: make([]bool, len(query.Requests)), IsErased: make([]bool, len(query.Erasures)), EventMatches: batch.MatchCounts{}},
 		}
 		if err := previous.searchFiles(ctx, files); err != nil || len(previous.damaged) == 0 {
 			return previous.Result, err
@@ -157,7 +168,9 @@ func (s *search) searchFile(ctx context.Context, file *fileReader) error {
 		err = s.findRequests(ctx, file, footer, requestIndexes)
 	}
 	for rowGroup := 0; err == nil && rowGroup < len(footer.RowGroups); rowGroup++ {
-		err = s.findEvents(ctx, file, footer, rowGroup)
+		if err = s.findEvents(ctx, file, footer, rowGroup); err == nil && file.Deletions != nil && len(s.query.Erasures) > 0 {
+			err = s.findHiddenRows(ctx, file, footer, rowGroup)
+		}
 	}
 	return err
 }
@@ -181,10 +194,13 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			for _, index := range indexes {
-				if requestCount := len(s.IsRequestStored); index < requestCount {
+				switch erasureIndex := index - len(s.IsRequestStored); {
+				case erasureIndex < 0:
 					s.IsRequestStored[index] = true
-				} else {
-					s.EventMatches.AddFingerprint(s.patternIndexes[index-requestCount])
+				case erasureIndex < len(s.IsErased):
+					s.IsErased[erasureIndex] = true
+				default:
+					s.EventMatches.AddFingerprint(s.patternIndexes[erasureIndex-len(s.IsErased)])
 				}
 			}
 			return err
@@ -193,16 +209,27 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 	return group.Wait()
 }
 
-// findEvents decodes only the rows whose times can match.
 func (s *search) findEvents(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int) error {
-	events := &s.query.Events
-	if !events.MayMatch(footer.RowGroups[rowGroup].MinTime, footer.RowGroups[rowGroup].MaxTime) {
+	return s.visitRows(ctx, file, footer, rowGroup, s.query.Events.MayMatch, func(rows *batch.Batch, _ []uint32) error {
+		matches := s.query.Events.CountMatches(rows)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for index, count := range matches {
+			s.EventMatches[index] += count
+		}
+		return nil
+	})
+}
+
+// visitRows decodes only the rows whose times mayMatch accepts. If there are any, it calls visit with them and their indexes in rowGroup.
+func (s *search) visitRows(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int, mayMatch func(minTime, maxTime int64) bool, visit func(*batch.Batch, []uint32) error) error {
+	if !mayMatch(footer.RowGroups[rowGroup].MinTime, footer.RowGroups[rowGroup].MaxTime) {
 		return nil
 	}
 	times, err := file.readTimes(ctx, footer, rowGroup)
 	var selection []uint32
 	for row, unixNanos := range times {
-		if events.MayMatch(unixNanos, unixNanos) {
+		if mayMatch(unixNanos, unixNanos) {
 			selection = append(selection, uint32(row))
 		}
 	}
@@ -218,11 +245,5 @@ func (s *search) findEvents(ctx context.Context, file *fileReader, footer *segme
 	if err != nil {
 		return err
 	}
-	matches := events.CountMatches(rows)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, count := range matches {
-		s.EventMatches[index] += count
-	}
-	return nil
+	return visit(rows, selection)
 }

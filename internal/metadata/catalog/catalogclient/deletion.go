@@ -79,8 +79,12 @@ func (l *Listing) AttachDeletions() {
 // DeletionRequest asks the controller to hide the events that match a predicate.
 type DeletionRequest struct {
 	Tenant tenant.Ref
-	// Deletion has the ID by which a repeated request is recognized. That only raises Matched.
+	// Deletion has the ID by which a repeated request is recognized. That raises Matched.
 	Deletion api.Deletion
+	// CoveredSnapshot has the last commit that the deletion must cover. If its entry is not newer, it gets another one.
+	CoveredSnapshot int64
+	// IsSettled says that no later commit can repeat a deleted event. The record keeps it.
+	IsSettled bool
 	// Predicate is the contents of the deletion's object.
 	Predicate []byte
 	// MinTime and MaxTime bound _time inclusively, in Unix nanoseconds.
@@ -90,7 +94,7 @@ type DeletionRequest struct {
 // CreateDeletionProcedure is the procedure behind [Client.CreateDeletion]. The controller serves it.
 var CreateDeletionProcedure = rpc.Procedure[DeletionRequest, int64]("catalog/CreateDeletion")
 
-// CreateDeletion returns the first snapshot that hides the events of request.
+// CreateDeletion returns the first snapshot that hides all events of request.
 func (c *Client) CreateDeletion(ctx context.Context, request *DeletionRequest) (snapshot int64, err error) {
 	err = clusterview.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
 		result, err := CreateDeletionProcedure.Call(ctx, c.rpc, url, request)
