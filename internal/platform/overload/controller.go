@@ -40,6 +40,9 @@ type Config struct {
 	History time.Duration
 	// TargetDelay is the queueing delay above which the limit falls.
 	TargetDelay time.Duration
+	// MinSampleCount is the least number of latencies whose mean moves the limit. Where they vary by more than TargetDelay, the mean
+	// of a few would become a baseline that no later one reaches.
+	MinSampleCount int
 	// MinQueueCost may always wait, also after a stall has lowered the estimate of the throughput.
 	MinQueueCost float64
 	// MaxWait bounds the wait for admission. The queue is full once it takes a sixth of that to serve.

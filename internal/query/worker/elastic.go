@@ -28,6 +28,8 @@ const (
 	minReadWindowPerCPUSlot, maxReadWindowFactor = 3 << 20, 64
 	targetReadDelay                              = 20 * time.Millisecond
 	readPermitTimeout                            = time.Second
+	// The latency of an object store varies by about targetReadDelay, and the mean of minReadSampleCount reads by an eighth of that.
+	minReadSampleCount = 64
 	// readOverheadBytes is what a request occupies of the window besides its bytes.
 	readOverheadBytes = 128 << 10
 	// StreamBytesPerSecond is the typical throughput of one read from an object store.
@@ -43,7 +45,7 @@ func newScanLimiter() *overload.Limiter {
 func newReadLimiter(cpuSlotCount int) *overload.Limiter {
 	minWindow := float64(minReadWindowPerCPUSlot * max(cpuSlotCount, 2))
 	return overload.NewLimiter(overload.Config{
-		MinLimit: minWindow, MaxLimit: maxReadWindowFactor * minWindow, Credit: 8 * minWindow, TargetDelay: targetReadDelay,
+		MinLimit: minWindow, MaxLimit: maxReadWindowFactor * minWindow, Credit: 8 * minWindow, TargetDelay: targetReadDelay, MinSampleCount: minReadSampleCount,
 		MaxWait: 365 * 24 * time.Hour, // A refusal would discard the query's work so far, so only query_timeout ends the wait.
 	})
 }
