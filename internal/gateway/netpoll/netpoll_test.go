@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
+
+	"github.com/zorvane/zorvane/internal/platform/cputime"
 )
 
 func connectPair() (server Conn, client *net.TCPConn, err error) {
@@ -70,4 +72,25 @@ func TestBusyConnectionsLoseNoEvent(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// BenchmarkBurstBesideIdleConnections reports the CPU time of one start and end of coalescing.
+func BenchmarkBurstBesideIdleConnections(b *testing.B) {
+	const connectionCount, burstCount, burstInterval = 5000, 4, 20 * time.Millisecond
+	var clients []net.Conn
+	for range connectionCount {
+		server, client, err := connectPair()
+		require.NoError(b, err)
+		b.Cleanup(func() { _ = errors.Join(server.Close(), client.Close()) })
+		clients = append(clients, client)
+	}
+	startTime := cputime.ReadProcessTime()
+	for b.Loop() {
+		for _, client := range clients[:burstCount] {
+			_, err := client.Write([]byte{0})
+			require.NoError(b, err)
+		}
+		time.Sleep(burstInterval)
+	}
+	b.ReportMetric(float64((cputime.ReadProcessTime()-startTime).Microseconds())/float64(b.N), "CPU-µs/op")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -21,6 +22,10 @@ const (
 // poller is an edge-triggered epoll instance, and the goroutine that reads it for the life of the process.
 type poller struct {
 	descriptor int
+	// watcher is a second epoll instance, which the runtime's poller watches and which has the first as its only member. Changing that
+	// member's events takes constant time. Adding the first to the runtime's poller each time would make the kernel visit every socket.
+	watcher           syscall.RawConn
+	watcherDescriptor int
 
 	mutex sync.Mutex // Guards sockets.
 	// sockets is keyed by descriptor. An event of a closed socket may reach the next one with its descriptor, which only retries a call.
@@ -28,14 +33,22 @@ type poller struct {
 }
 
 var getPoller = sync.OnceValues(func() (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+	p := &poller{sockets: map[int32]*socket{}}
+	var err error
+	for _, descriptor := range []*int{&p.descriptor, &p.watcherDescriptor} {
+		if *descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return nil, os.NewSyscallError("epoll_create1", err)
+		}
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil { // os.NewFile requires it.
+	if err := unix.EpollCtl(p.watcherDescriptor, unix.EPOLL_CTL_ADD, p.descriptor, &unix.EpollEvent{}); err != nil {
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	if err := unix.SetNonblock(p.watcherDescriptor, true); err != nil { // os.NewFile requires it.
 		return nil, os.NewSyscallError("fcntl", err)
 	}
-	p := &poller{descriptor: descriptor, sockets: map[int32]*socket{}}
+	if p.watcher, err = os.NewFile(uintptr(p.watcherDescriptor), "epoll").SyscallConn(); err != nil {
+		return nil, err
+	}
 	go p.run()
 	return p, nil
 })
@@ -61,7 +74,7 @@ func (p *poller) removeSocket(s *socket) {
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, maxEventCount)
 	for {
-		_ = p.dispatchUntilBusy(events) // It fails only if the process has no free descriptor, and coalescing needs none.
+		_ = p.dispatchUntilBusy(events) // It fails only if the runtime cannot watch an epoll instance, which coalescing does not need.
 		for count := 1; count > 0; count = len(p.dispatchEvents(events)) {
 			if count < maxEventCount {
 				time.Sleep(pollInterval)
@@ -72,18 +85,12 @@ func (p *poller) run() {
 
 // dispatchUntilBusy dispatches each event at once. For that time, the runtime's poller watches the epoll instance.
 func (p *poller) dispatchUntilBusy(events []unix.EpollEvent) error {
-	descriptor, err := unix.FcntlInt(uintptr(p.descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
+	if err := p.setWatchedEvents(unix.EPOLLIN); err != nil {
 		return err
 	}
-	file := os.NewFile(uintptr(descriptor), "epoll")
-	defer file.Close()
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return err
-	}
+	defer p.setWatchedEvents(0) //nolint:errcheck // A failure would only cause needless wake-ups.
 	active, startedAt := map[int32]bool{}, time.Now()
-	return raw.Read(func(uintptr) (isBusy bool) {
+	return p.watcher.Read(func(uintptr) (isBusy bool) {
 		if now := time.Now(); now.Sub(startedAt) > pollInterval {
 			clear(active)
 			startedAt = now
@@ -93,6 +100,10 @@ func (p *poller) dispatchUntilBusy(events []unix.EpollEvent) error {
 		}
 		return len(active) >= minSocketCount
 	})
+}
+
+func (p *poller) setWatchedEvents(events uint32) error {
+	return unix.EpollCtl(p.watcherDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &unix.EpollEvent{Events: events})
 }
 
 // dispatchEvents wakes the goroutines of the sockets that have events, and returns those.
