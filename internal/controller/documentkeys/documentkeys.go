@@ -24,9 +24,10 @@ import (
 
 const (
 	// A search for tenants without a key follows the last after minPause, and after idleRatio times its duration.
-	minPause          = 50 * time.Millisecond
-	idleRatio         = 100
-	uploadConcurrency = 16
+	minPause  = 50 * time.Millisecond
+	idleRatio = 100
+	// uploadConcurrency keeps up with about 1,000 new tenants a second, at 60 ms for an upload.
+	uploadConcurrency = 64
 )
 
 // Entries is the catalog's index.

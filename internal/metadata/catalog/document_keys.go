@@ -7,9 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -18,7 +20,7 @@ import (
 const (
 	keyLoadInterval    = 2 * time.Second
 	keyLoadTimeout     = 10 * time.Second
-	keyLoadConcurrency = 16
+	keyLoadConcurrency = 64
 )
 
 // FindKeyEntry returns the entry of the key that encrypts owner's documents.
@@ -63,6 +65,23 @@ func (r *Replica) KeepDocumentKeys(ctx context.Context) {
 			return true
 		})
 	}
+}
+
+// countMissingKeys returns the number of the tenants in view whose key is not in memory, because it does not exist or was not read yet.
+func (r *Replica) countMissingKeys(view *clusterview.View) (missingCount int) {
+	if view.ClusterVersion < release.ClusterVersion3 {
+		return 0
+	}
+	hasKey := map[tenant.Ref]bool{}
+	for entry := range r.Entries(packmeta.TierKey, packmeta.TierKey) {
+		_, hasKey[entry.Segments[0].Tenant] = r.documentSecrets.Load(entry.Object)
+	}
+	for owner := range view.Tenants() {
+		if !hasKey[owner.Ref()] {
+			missingCount++
+		}
+	}
+	return missingCount
 }
 
 // serveDocumentKey serves [catalogclient.ReadDocumentKeyProcedure]. Only a linearizable snapshot proves that a tenant has no key.

@@ -60,6 +60,8 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	addGauge("snapshot", "Newest applied snapshot.", nil, func() int64 { return replica.GetVersion().Snapshot })
 	addGauge("files", "Live Parquet files.", nil, func() int64 { return int64(replica.GetCounts().Files) })
 	addGauge("quarantined_records", "Acknowledged requests that a writer could not process.", nil, func() int64 { return int64(replica.GetCounts().Quarantined) })
+	addGauge("missing_document_keys", "Tenants whose documents this catalog could not serve during an outage of the bucket, because it has not loaded their keys.", nil,
+		func() int64 { return int64(replica.countMissingKeys(getView())) })
 	for tier := range packmeta.Tier(packmeta.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}

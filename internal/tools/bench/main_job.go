@@ -38,6 +38,9 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 	if err := j.prepareTenants(ctx); err != nil {
 		return nil, err
 	}
+	if err := target.waitForDocumentKeys(ctx, progress); err != nil {
+		return nil, err
+	}
 	time.Sleep(time.Until(time.Unix(config.StartAt, 0)))
 	report, err := j.measureLoad(ctx)
 	if err != nil {

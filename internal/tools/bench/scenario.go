@@ -160,6 +160,9 @@ func (s *scenarioRun) preparePopulation(ctx context.Context, progress io.Writer)
 	if s.population, err = s.CreateTenants(ctx, "t", s.config.Tenants, nil); err != nil {
 		return err
 	}
+	if err := s.target.waitForDocumentKeys(ctx, progress); err != nil {
+		return err
+	}
 	s.pool = s.NewBodyPool(s.NewIngestLoad(nil).BodyFormat, min(poolEventCount/s.config.RequestEvents+1, 20_000), time.Minute)
 	if s.PeakRate == 0 {
 		s.PeakRate = s.measurePeak(ctx)

@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"maps"
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +19,10 @@ import (
 	"github.com/zorvane/zorvane/internal/tools/devcluster"
 )
 
-const scrapeTimeout = 5 * time.Second
+const (
+	scrapeTimeout                       = 5 * time.Second
+	keyPollInterval, keyProgressTimeout = 250 * time.Millisecond, time.Minute
+)
 
 // Target is the cluster under test.
 type Target struct {
@@ -56,6 +62,8 @@ type CPUReading struct {
 	StartTime, Seconds, CrossZoneBytes float64
 	// StageSeconds is the time of a gateway's acknowledged requests, in the order of ingestStages.
 	StageSeconds [len(ingestStages)]float64
+	// missingKeyCount is the number of tenants whose document key a catalog has not loaded.
+	missingKeyCount float64
 }
 
 // ReadCPU returns a reading for each of t.Nodes, from its metrics.
@@ -81,7 +89,7 @@ func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
 			}
 			readings[index] = CPUReading{
 				Role: n.Role, StartTime: samples["process_start_time_seconds"], Seconds: samples["process_cpu_seconds_total"],
-				CrossZoneBytes: samples["zorvane_cross_zone_bytes_total"],
+				CrossZoneBytes: samples["zorvane_cross_zone_bytes_total"], missingKeyCount: samples["zorvane_catalog_missing_document_keys"],
 			}
 			for stageIndex, stage := range ingestStages {
 				readings[index].StageSeconds[stageIndex] = samples[fmt.Sprintf("zorvane_gateway_ingest_stage_seconds_total{stage=%q}", stage)]
@@ -90,6 +98,33 @@ func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
 		})
 	}
 	return readings, group.Wait()
+}
+
+// waitForDocumentKeys returns once every catalog among t.Nodes has loaded the key of every tenant. That is the last step of creating a
+// tenant, and runs in the background, so it would otherwise count as CPU time of the load.
+func (t Target) waitForDocumentKeys(ctx context.Context, progress io.Writer) error {
+	catalogs := t
+	catalogs.Nodes = slices.DeleteFunc(slices.Clone(t.Nodes), func(n devcluster.Node) bool { return n.Role != "catalog" })
+	start := time.Now()
+	for lowestCount, progressTime := math.Inf(1), start; ; time.Sleep(keyPollInterval) {
+		readings, err := catalogs.ReadCPU(ctx)
+		if err != nil {
+			return err
+		}
+		missingCount := 0.0
+		for _, reading := range readings {
+			missingCount += reading.missingKeyCount
+		}
+		switch {
+		case missingCount == 0:
+			fmt.Fprintf(progress, "waited %.1f s for the tenants' document keys\n", time.Since(start).Seconds())
+			return nil
+		case missingCount < lowestCount:
+			lowestCount, progressTime = missingCount, time.Now()
+		case time.Since(progressTime) > keyProgressTimeout:
+			return fmt.Errorf("the catalogs lack %.0f document keys, and have loaded none for %v", missingCount, keyProgressTimeout)
+		}
+	}
 }
 
 type httpDoer interface {
