@@ -1770,7 +1770,7 @@ components:
       properties:
         id: {type: string, description: A dry run has none.}
         state: {type: string, enum: [dry_run, hidden, erased]}
-        waiting_for: {type: string, enum: [files, quarantine, shared_packs, queue, replaced_packs, orphans, payloads, checkpoints, indexes]}
+        waiting_for: {type: string, enum: [files, quarantine, shared_packs, queue, alerts, replaced_packs, orphans, payloads, checkpoints, indexes]}
         matched: {type: integer, format: int64}
         table: {$ref: "#/components/schemas/TableName"}
         start: {type: string, format: date-time}

@@ -78,3 +78,21 @@ with an entry, so repair, scrubbing, backups and garbage collection needed no ch
 - A watcher that cannot get a key fails and starts again. Skipping the tenant would isolate it better, but an absent rule resolves its alerts.
 - IDs are part of the metastore's keys, and are not erased. The web UI made them from titles, and now makes random ones. Hashing them would have needed a
   migration of every stored dashboard.
+
+## The labels of alerts
+
+An alert's labels are values of events, and its state is a document. After a deletion of events the evaluator dropped them, but the metastore's log kept the earlier values, and the tenant's key still
+decrypted those. A test kept the stored bytes of a state, waited for `erased`, and read the deleted label from them. So that state was false.
+
+| option | objection |
+|---|---|
+| Store only hashes of labels | A resolution must repeat the labels, also after a restart of the gateway |
+| Store states in the bucket | Rejected above: they change every few seconds |
+| Replace the tenant's one key at each deletion | Every dashboard and rule would be written again, and a reader with an old value would take a rule for deleted |
+| A second pack with the key of states | One more object and entry for each tenant |
+| **The pack has a fixed key for other documents, and two for states** | Built. A rotation cannot make a dashboard unreadable, and the number of objects stays |
+
+With one key for states, the swap and the new values would need one transaction, which cannot hold 2,000 states. With two, each step leaves every state readable, and a new controller simply starts again.
+A deletion takes two rotations, and all deletions of a tenant share those of a sweep. An evaluation from before the deletion could have written its labels under the new key, so the metastore refuses that write.
+
+The stage waits for the evaluator. A rule that cannot be evaluated keeps its labels, and so keeps the deletion at `hidden` until it is repaired or deleted. An undelivered resolution does so for an hour.

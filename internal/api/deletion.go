@@ -37,6 +37,7 @@ const (
 	StageQuarantine    ErasureStage = "quarantine"
 	StageSharedPacks   ErasureStage = "shared_packs"
 	StageQueue         ErasureStage = "queue"
+	StageAlerts        ErasureStage = "alerts"
 	StageReplacedPacks ErasureStage = "replaced_packs"
 	StageOrphans       ErasureStage = "orphans"
 	StagePayloads      ErasureStage = "payloads"

@@ -132,7 +132,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	})
 	t.keys = &documentkeys.Manager{Entries: c.Entries, Views: c.Views, Objects: c.Objects, Swapper: swapper, AcquireName: rewriter.AcquireName}
 	t.erasure = erasure.NewManager(erasure.Dependencies{
-		Store: store, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc, Swapper: swapper, Rewriter: rewriter,
+		Store: store, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc, Swapper: swapper, Rewriter: rewriter, Keys: t.keys,
 		Repack: t.dispatcher.Repack, FindOldestOrphanLease: t.reconciler.FindOldestOrphanLease,
 	})
 	return t

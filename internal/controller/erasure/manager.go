@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/documentkeys"
 	"github.com/zorvane/zorvane/internal/controller/sealing"
 	"github.com/zorvane/zorvane/internal/controller/swap"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
@@ -32,6 +33,7 @@ import (
 
 // Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
 type Store interface {
+	documentkeys.AlertStateStore
 	GetDeletion(ctx context.Context, owner tenant.Ref, id string) (metastore.DeletionRecord, error)
 	ListPendingDeletions(ctx context.Context) ([]metastore.DeletionRecord, error)
 	CountPendingDeletions(ctx context.Context, owner tenant.Ref) (int64, error)
@@ -66,6 +68,7 @@ type Dependencies struct {
 	RPC      *rpc.Client
 	Swapper  *swap.Swapper
 	Rewriter *sealing.Rewriter
+	Keys     *documentkeys.Manager
 	// Repack is [compaction.Dispatcher.Repack].
 	Repack func(context.Context, compaction.RepackRequest) error
 	// FindOldestOrphanLease is [maintenance.Reconciler.FindOldestOrphanLease].
@@ -159,6 +162,7 @@ var stages = []struct {
 }{
 	{api.StageSharedPacks, (*sweep).checkSharedPacks},
 	{api.StageQueue, (*sweep).checkQueue},
+	{api.StageAlerts, (*sweep).checkAlerts},
 	{api.StageReplacedPacks, (*sweep).checkReplacedPacks},
 	{api.StageOrphans, (*sweep).checkOrphans},
 	{api.StagePayloads, (*sweep).checkPayloads},

@@ -33,6 +33,7 @@ type sweep struct {
 	getQueueStates    func() map[string]*queue.ErasureState
 	getGarbage        func() ([]metastore.GarbageRecord, error)
 	listings          map[string]listing
+	rotations         map[tenant.Ref]*sweepRotation
 }
 
 // stageProgress is what this term knows of the current stage of a record.
@@ -41,12 +42,14 @@ type stageProgress struct {
 	startTime time.Time
 	queue     queueProgress
 	indexes   indexProgress
+	// rotationCount counts the rotations of the tenant's key since its alerts have no labels from before the deletion.
+	rotationCount int
 }
 
 func newSweep(ctx context.Context, m *Manager) *sweep {
 	s := &sweep{
 		Manager: m, ctx: ctx, repack: compaction.RepackRequest{Rewritten: map[string][]int{}, Moved: map[string][]int{}},
-		progress: map[recordKey]*stageProgress{}, isQuarantined: map[recordKey]bool{}, listings: map[string]listing{},
+		progress: map[recordKey]*stageProgress{}, isQuarantined: map[recordKey]bool{}, listings: map[string]listing{}, rotations: map[tenant.Ref]*sweepRotation{},
 		getEntries: sync.OnceValue(m.Entries.CloneEntries),
 		getGarbage: sync.OnceValues(func() ([]metastore.GarbageRecord, error) { return m.Store.ListGarbage(ctx) }),
 		getPositions: sync.OnceValues(func() (map[uint32]clusterview.Position, error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"path"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -94,12 +95,34 @@ func (d *documentCipher) loadOrCreateKey(ctx context.Context) error {
 // getEntryKey returns the metastore key of the key's entry. A restore can remove that entry while the key is cached.
 func (d *documentCipher) getEntryKey() string { return schema.EntryPrefix + d.key.Object }
 
-func (d *documentCipher) newAEAD() (cipher.AEAD, error) {
-	block, err := aes.NewCipher(d.key.Secret)
+func (d *documentCipher) getAESKeys(storageKey string) (current, previous []byte) {
+	return d.key.GetAESKeys(strings.HasPrefix(storageKey, AlertStateKind.prefix))
+}
+
+func newAEAD(aesKey []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(aesKey)
 	if err != nil {
 		return nil, err
 	}
 	return cipher.NewGCMWithRandomNonce(block)
+}
+
+func isEncrypted(stored *mvccpb.KeyValue) bool {
+	return len(stored.GetValue()) > 0 && stored.Value[0] == encryptedFormatVersion
+}
+
+// decryptValue returns nil unless aesKey has encrypted stored.
+func decryptValue(aesKey []byte, stored *mvccpb.KeyValue) (definition []byte) {
+	if aead, err := newAEAD(aesKey); err == nil {
+		definition, _ = aead.Open(nil, nil, stored.Value[1:], stored.Key)
+	}
+	return definition
+}
+
+// hasPreviousKey reports whether stored is an alert state from before the last rotation. stored may be nil.
+func (d *documentCipher) hasPreviousKey(stored *mvccpb.KeyValue) bool {
+	_, previous := d.getAESKeys(string(stored.GetKey()))
+	return isEncrypted(stored) && decryptValue(previous, stored) != nil
 }
 
 // encode returns the value of the metastore key storageKey, or errKeyNeeded. Release 0.2.0 cannot read an encrypted one.
@@ -109,7 +132,8 @@ func (d *documentCipher) encode(storageKey string, definition []byte, clusterVer
 	} else if !d.isCurrent {
 		return nil, errKeyNeeded
 	}
-	aead, err := d.newAEAD()
+	current, _ := d.getAESKeys(storageKey)
+	aead, err := newAEAD(current)
 	if err != nil {
 		return nil, err
 	}
@@ -122,15 +146,15 @@ func (d *documentCipher) decodeWithKey(stored *mvccpb.KeyValue) (document Docume
 	if stored == nil {
 		return Document{}, nil
 	}
-	if document.ID = path.Base(string(stored.Key)); len(stored.Value) == 0 || stored.Value[0] != encryptedFormatVersion {
+	if document.ID = path.Base(string(stored.Key)); !isEncrypted(stored) {
 		document.Definition, err = schema.DecodeBytes(stored)
 		return document, err
 	}
-	aead, err := d.newAEAD()
-	if err == nil {
-		document.Definition, err = aead.Open(nil, nil, stored.Value[1:], stored.Key)
+	current, previous := d.getAESKeys(string(stored.Key))
+	if document.Definition = decryptValue(current, stored); document.Definition == nil {
+		document.Definition = decryptValue(previous, stored)
 	}
-	if err != nil && !d.isCurrent {
+	if document.Definition == nil && !d.isCurrent {
 		return document, errKeyNeeded
 	}
 	return document, nil

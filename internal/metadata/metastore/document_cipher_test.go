@@ -33,7 +33,7 @@ func (s *fakeKeySource) ReadDocumentKey(context.Context, tenant.Ref) (packmeta.D
 }
 
 func (s *fakeKeySource) CreateDocumentKey(ctx context.Context, _ tenant.Ref) error {
-	s.key = packmeta.DocumentKey{Object: rand.Text(), Secret: []byte((rand.Text() + rand.Text())[:packmeta.DocumentKeyBytes])}
+	s.key = packmeta.DocumentKey{Object: rand.Text(), Secret: []byte((rand.Text() + rand.Text() + rand.Text() + rand.Text())[:packmeta.DocumentKeyBytes])}
 	_, err := s.client.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(schema.EntryPrefix+s.key.Object, "entry")}, nil)
 	return err
 }

@@ -125,7 +125,7 @@ func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) 
 	return storedBytes, nil
 }
 
-// writeOptions let a transaction succeed only while fenceKey has fenceRevision. byteCount is the size of the new definitions.
+// writeOptions let a transaction succeed only while fenceKey, unless it is empty, has fenceRevision. byteCount is the size of the new definitions.
 type writeOptions struct {
 	fenceKey      string
 	fenceRevision int64
@@ -158,7 +158,9 @@ func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, co
 	}
 	write := &spaceWrite{owner: owner, keys: keys, byteCount: len(ids) * kind.MaxBytes}
 	if options != nil {
-		write.keys, write.byteCount = append(write.keys, options.fenceKey), options.byteCount
+		if write.byteCount = options.byteCount; options.fenceKey != "" {
+			write.keys = append(write.keys, options.fenceKey)
+		}
 	}
 	write.plan = func(ctx context.Context, current etcdclient.ReadSet) (change spaceChange, _ error) {
 		if options != nil && current[options.fenceKey].GetModRevision() != options.fenceRevision {
@@ -183,6 +185,8 @@ func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, co
 			definition, err := update(id, decoded)
 			if err == nil && kind == RulesKind { // It has one document.
 				change.operations, err = planRulesDigest(current, owner, definition)
+			} else if err == nil && kind == AlertStateKind {
+				err = checkAlertData(current, owner, previous.Definition, definition)
 			}
 			switch {
 			case err != nil:
@@ -194,7 +198,7 @@ func (c *connection) updateWithCipher(ctx context.Context, kind DocumentKind, co
 				if err := cmp.Or(kind.validateDocument(id, definition), current.CheckSpace()); err != nil {
 					return change, err
 				}
-				if bytes.Equal(definition, previous.Definition) {
+				if bytes.Equal(definition, previous.Definition) && !codec.hasPreviousKey(stored) {
 					continue
 				}
 				value, err := codec.encode(prefix+id, definition, version)

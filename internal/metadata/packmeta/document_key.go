@@ -1,9 +1,17 @@
 package packmeta
 
-import "github.com/zorvane/zorvane/internal/tenant"
+import (
+	"crypto/rand"
 
-// DocumentKeyBytes is the size of an object of [TierKey], which is one AES-256 key.
-const DocumentKeyBytes = 32
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// An object of [TierKey] has three AES-256 keys: that of all documents other than alert states, which never changes, and the current and
+// the previous one of alert states.
+const (
+	aesKeyBytes      = 32
+	DocumentKeyBytes = 3 * aesKeyBytes
+)
 
 // DocumentKey encrypts one tenant's documents in the metastore. It is stored only in the bucket, as the only segment of a pack of [TierKey].
 // The metastore's log keeps values indefinitely, so deleting that object is what erases the documents.
@@ -13,6 +21,27 @@ type DocumentKey struct {
 	// Object is the name of the pack. It is empty if the tenant has no key.
 	Object string
 	Secret []byte
+}
+
+// NewRotatedSecret returns the Secret that follows that of k. The current AES key of alert states becomes the previous one.
+func (k DocumentKey) NewRotatedSecret() []byte {
+	secret := make([]byte, DocumentKeyBytes)
+	_, _ = rand.Read(secret) // It never fails.
+	copy(secret, k.Secret[:aesKeyBytes])
+	copy(secret[2*aesKeyBytes:], k.Secret[aesKeyBytes:])
+	return secret
+}
+
+// GetAESKeys returns the key that encrypts a document, and the one that may have encrypted its stored value instead. Either is nil if
+// there is none.
+func (k DocumentKey) GetAESKeys(isAlertState bool) (current, previous []byte) {
+	switch {
+	case len(k.Secret) != DocumentKeyBytes:
+		return nil, nil
+	case isAlertState:
+		return k.Secret[aesKeyBytes : 2*aesKeyBytes], k.Secret[2*aesKeyBytes:]
+	}
+	return k.Secret[:aesKeyBytes], nil
 }
 
 // FindKeyEntry returns the entry of owner among entries, which are those of [TierKey].

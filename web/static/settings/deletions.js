@@ -22,6 +22,7 @@ const stageDescriptions = {
   quarantine: 'quarantined requests',
   shared_packs: 'the copy of shared packs',
   queue: 'the disks of the queue',
+  alerts: 'the labels of alerts',
   replaced_packs: 'backups and running queries',
   orphans: 'abandoned uploads',
   payloads: 'bulk payloads',
