@@ -114,10 +114,7 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 		}
 		defer state.tailSlots.finish()
 	}
-	err = progress.measureWait(queued, func() error {
-		return state.querySlots.admit(ctx, limits.QueryConcurrency, waitingPerSlot*(limits.QueryConcurrency+1))
-	})
-	if err != nil {
+	if err := c.acquireSlot(ctx, request, state, progress); err != nil {
 		return nil, err
 	}
 	defer state.querySlots.finish()
@@ -128,6 +125,9 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 	queryCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err = c.runQuery(queryCtx, request, state, progress)
+	if apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable) {
+		state.isSnapshotUnavailable.Store(true)
+	}
 	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
 		if request.ChecksStoreOnTimeout {
 			if storeErr := c.dependencies.Worker.GetStore().CheckReadable(ctx); storeErr != nil {
@@ -236,10 +236,13 @@ func (e *execution) hasReplacedFile(ctx context.Context, files []catalogclient.F
 	return slices.ContainsFunc(files, func(file catalogclient.File) bool { return !liveObjects[file.Object] }), nil
 }
 
+// planWithoutFiles has an empty time range, so its listing has only the snapshot.
+var planWithoutFiles = &plan.Plan{Table: tenant.Logs.String(), TimeRange: plan.TimeRange{Min: catalogclient.MaxTime, Max: catalogclient.MinTime}}
+
 func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Request, compiled *plan.Plan) (*catalogclient.Listing, error) {
 	// A plan that reads no files still needs the number of a snapshot.
 	if compiled.Input != nil {
-		compiled = &plan.Plan{Table: tenant.Logs.String(), TimeRange: plan.TimeRange{Min: catalogclient.MaxTime, Max: catalogclient.MinTime}}
+		compiled = planWithoutFiles
 	}
 	table, err := tenant.ParseTable(compiled.Table)
 	if err != nil {

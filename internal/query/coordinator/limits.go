@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
@@ -65,6 +66,10 @@ type tenantState struct {
 	fills    fillAccount
 	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
 	querySlots, tailSlots querySlots
+	// isSnapshotUnavailable is set from a query's failure for lack of the current snapshot until a catalog has one. snapshotWaits
+	// bounds the queries that wait for that.
+	isSnapshotUnavailable atomic.Bool
+	snapshotWaits         querySlots
 
 	mutex sync.Mutex // guards the fields below
 	// readsPaidAt is the time at which the bytes read so far are paid for at readRate, in bytes per second.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -33,6 +35,8 @@ type Storage struct {
 	// Lag and IsStale are those of every listing.
 	Lag     *time.Duration
 	IsStale bool
+	// LacksQuorum makes each listing without AllowStale fail after catalogclient.StrictTimeout.
+	LacksQuorum atomic.Bool
 	// LastPin is the argument of the latest PinCommits.
 	LastPin atomic.Pointer[catalogclient.Pin]
 	// OnLostIndex, if set, receives the argument of each ReportLostIndex.
@@ -167,6 +171,10 @@ func (s *Storage) SetHook(hook objstoretest.Hook) {
 
 // ListFiles implements coordinator.Catalog.
 func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error) {
+	if s.LacksQuorum.Load() && !request.AllowStale {
+		retry.Sleep(ctx, catalogclient.StrictTimeout)
+		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the metastore has no quorum")
+	}
 	s.mutex.Lock()
 	stream := packmeta.Stream{Tenant: request.Tenant, Table: request.Table}
 	files := s.liveFiles[stream]
