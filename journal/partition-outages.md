@@ -66,4 +66,14 @@ they drained. Gateways now leave out a partition of which two members have no le
 No claim expires if the writer dies with the partition, between the claims of its records and their commit. Skipping it then needs two more things, which were not built. A pack of the old owner must be fenced before the trim.
 And a record that finds its own old claim must log a new one, since a deduplicator sees a trim up to 5 s late. Recording the range as a loss does not do that: a retry can still win the original ID once that has expired.
 
+There is a third obstacle, which would lose data. Two deduplicators can log the claims of two copies in a race, and the loser is then dropped for the winner in the partition. If a trim falls between the two
+claims, the loser's is the oldest. The partition returns, its record loses to a committed position, and neither copy is stored. Today no trim can fall there before the winner is committed. This follows from the code, and was not run.
+
+| option | obstacle |
+|---|---|
+| Fence the owner, trim, and look the records up | The stale own claim and the logged loser. A record would have to distrust both a win and a loss, and the writer cannot tell which trim a deduplicator has seen |
+| Before each trim, append again only the claims that name the uncommitted range | The best candidate. No answer changes, so nothing needs a fence. But the trim must wait while a logged loser would precede the copy, which takes a new lookup in the deduplicators. The copy must be confirmed before the trim, and must keep its order during a move of the shard |
+
+Neither was built. With either, a deferred copy of such a record still stops the expiry until a claims WAL is half full. The simulations would have to cover the second design first, since its mistakes are duplicates, and the present bug is a 429 that ends when one member returns.
+
 A forced compaction waits for every partition, and so does the [deletion of payloads](../docs/formats/payload.md#garbage-collection).

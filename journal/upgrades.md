@@ -35,6 +35,21 @@ The bad 20 s of the first run were at the first gateway's restart. Eight more re
 of three are at 75% of their capacity. That is the likely cause, but steal time was not recorded in the first run. Panels are slowest when a machine's query worker and catalog restart.
 With little data, the same restarts kept every panel under 160 ms, which points to cold caches and not to reconnection.
 
+## From 0.2.0
+
+The gate is that nothing is lost, with an ingest p99 under 300 ms. [The measurement](experiments/upgrade_latency_test.go.txt) runs as a file of test/operations, with `ZORVANE_PREVIOUS_BINARY` set.
+It upgrades 21 nodes from `4c553fa` to `a4fc33cd`, one at a time after `node check-stop`, and then raises the version to 3. The nodes use TLS and the default drain delay and flush interval, behind deploy/haproxy.cfg.
+The load is 30,000 events/s from 200 tenants, and 10 dashboards. The nodes, HAProxy and the driver share 3 CPUs of a busy machine, with their disks in memory and no injected latency in the object stores.
+
+| run | upgrade, s | ingest p99 before, ms | during it | in its worst 10 s | slowest request | panel p99 | freshness, maximum, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 57 | 56 | 100 | 158 | 297 | 374 | 2.6 |
+| 2 | 54 | 68 | 47 | 70 | 122 | 186 | 2.3 |
+| 3 | 56 | 50 | 76 | 101 | 152 | 304 | 2.6 |
+
+Each run stored its 2.96 million events exactly once, and no attempt failed. The last two columns cover all 100 s of the load. The slowest request of the first run followed the raise of the version.
+This is a twentieth of the load above, and the upgrade from 0.2.0 has not run on separate machines.
+
 ## The drain
 
 | option | |
