@@ -82,7 +82,41 @@ A request spends 24 ms in the append, 0.4 ms in decoding, and under 0.1 ms in th
 | The workers' rate | Each read about 220 MB/s on 2.3 cores, with six workers and with four, on machines that were 25% idle. Most read windows were at 13-20 MB | The network of a worker, or its read window, bounds the fills before its CPU does. At 5.4 bytes a row, they need fewer bytes or more workers |
 | Scans and ID searches | They ran beside the fills. The index had 17,700 of 293,000 files. Goroutines rose from 17,000 to 65,000 when the searches began | Without an index, a search probes every file, and one starts every 5 s. The run needs an indexed history to judge this gate |
 | Freshness without a zone, 67 s | The backlog was at most 26 s old, and under 6 s after a minute | Most of it is the probes' own queries on busy workers |
-| Refusals without quorum | All were `in_flight_limit_exceeded`, from 30 s into the outage on. One gateway had 42% steal and 11% idle time. The gateways' goroutines rose from 8,000 to 30,000 | Not traced. Requests that wait for the metastore probably add to a gateway's load |
+| Refusals without quorum | All were `in_flight_limit_exceeded`, from 30 s into the outage on. One gateway had 42% steal and 11% idle time. The gateways' goroutines rose from 8,000 to 30,000 | [Not reproduced on one machine](#the-minute-without-quorum-on-one-machine) |
 | An ingest p99 of 10 s in minute 9 | Only one driver saw it, and its host withheld 58% of its CPU | Not the cluster |
 
 The full size should wait until the first load ends at this size.
+
+## The minute without quorum, on one machine
+
+A development cluster and its driver shared 3 CPUs, with their disks in memory. Two of three metastore members were paused for 60 s, and every node was profiled 10, 32 and 50 s later.
+To reach its limits sooner, the queue had a cache of 16 MiB, which was full after about 15 s.
+
+    zorvane bench --tenants 1000 --idle-tenants 9000 --dashboards 100 --rate 50000 --freshness-probes 10 --allow-stale --windows mixed \
+        --least-requests --drop-retries --late-fraction 0.002 --resend-fraction 0.001 --duration 150s --report-interval 10s
+
+| seconds into the outage | before | 10 | 32 | 50 |
+|---|---|---|---|---|
+| Goroutines of both gateways | 1,630 | 1,310 | 2,380 | 3,510 |
+| Of a queue node; of a deduplicator | 175; 105 | 220; 125 | 225; 125 | 225; 120 |
+| A gateway's CPU since the previous column, cores | | 0.25 | 0.28 | 0.28 |
+| Ingest p99 in the next 10 s, ms | 375 | 196 | 85 | 255 |
+| Panel p99 in the next 10 s, ms | 251 | 196 | 109 | **4,361** |
+| The same after the change below | 127 | 158 | 95 | 55 |
+
+**The refusals did not recur.** No request of ingest waits for the metastore, and writers do not read the queue again. Nothing in gateways, queue nodes or deduplicators changed at 30 s.
+
+**What accumulates is the driver's freshness probes.** Each polls with a strict query until the outage ends, and holds six goroutines of a gateway. A strict query also held a slot of its tenant for the 3.5 s until it failed. From 40 s on, the largest
+tenant's probes had all 32, and its `allow_stale` panels queued behind them. After a tenant's first such failure, its strict queries now wait for a snapshot without a slot. Failing them at once was rejected on paper: clients would poll
+ten times as often. Each build had one run.
+
+After the quorum's return, the probes, the writers' backlog and the metastore together need more than these CPUs. The ingest p99 was then 6 s before the change and 16 s after it, without a refusal. With the cluster on 2 CPUs and the driver
+on the third, it was 14 s with refusals, and 3 s even before the outage. So these runs cannot judge the recovery.
+
+The large run's figures rule out two earlier guesses:
+
+- Its 600 probes explain about 3,600 of the 22,000 further goroutines. The others were probably the connections of waiting and refused ingest requests, and so an effect.
+- One slow gateway cannot have refused 2,000 attempts a second. The driver sends to the less busy of two, so a gateway with a full queue gets 1/36 of the 15,000 requests a second.
+
+So several gateways were probably at their limit, while the median stayed under 50 ms. That fits slow appends for a part of the requests. At 74 MB/s, a queue node uses up its spare log files, at most 2 GiB, within 29 s, and then writes to new disk blocks.
+This is only a guess: on this machine, a synced write of 1.5 MiB took 2.4 ms to new files, and 2.3-2.6 ms to reused ones. The next run can decide it by `zorvane_gateway_ingest_stage_seconds_total` and `zorvane_queue_wal_sync_seconds`.
