@@ -87,3 +87,29 @@ Two earlier series, which also ran the nine warm queries:
 
 From the first we concluded that the fixes cost nothing, which was wrong. In the second, the host withheld 440 to 1,290 s of CPU from each of the first three runs, and the new build's first one fell
 7 s behind. The workload does not show the costs of span keys, of single-event requests' stored IDs, or of statements on text that spells numbers. The entries of those designs have them.
+
+## The keys of tenants' documents
+
+`4bce7522` against the same commit without the three calls that create, load and use the [keys](erasure.md#documents-in-the-metastore). Three alternating runs of `zorvane dev`, with its default
+`--object-faults s3` and its data on tmpfs, on three cores of a busy shared machine. A script created 4,000 tenants over 16 connections, waited, and then saved two dashboards for each of 100 tenants, one at a time.
+
+| measure | without keys | with keys |
+|---|---|---|
+| Time to create the tenants, s | 17.4, 17.1, 15.0 | 23.9, 18.9, 21.7 |
+| Median time of one creation, ms | 67, 65, 60 | 87, 68, 79 |
+| Further time until every key is in the bucket, s | | 1.3, 1.8, 2.1 |
+| CPU of all nodes in the 30 s from the first creation, s | 42.4, 42.7, 36.9 | 63.7, 52.3, 57.3 |
+| New objects for the tenants, and for the dashboards | 0, 0 | 4,000, 0 |
+| Median time of a tenant's first dashboard, ms | 11.0, 9.4, 10.5 | 23.2, 19.6, 13.0 |
+| Of its second, ms | 3.5, 2.4, 3.3 | 3.6, 6.2, 2.7 |
+| Idle anonymous memory of a catalog, MiB | 63, 64, 49 | 89, 84, 88 |
+| Of a metastore member | 76, 79, 58 | 80, 80, 81 |
+| Of a gateway | 94, 31, 30 | 143, 94, 139 |
+| Idle CPU of the two catalogs, cores | 0.031, 0.035, 0.027 | 0.045, 0.042, 0.041 |
+| Of all nodes | 0.26, 0.26, 0.21 | 0.23, 0.25, 0.21 |
+
+**A tenant costs one object of 96 bytes, about 3.7 ms of CPU once, and about 6 KiB in each catalog.** The creation does not wait for its key. It was a quarter slower here, where the uploads
+competed with it for three cores. The first dashboard takes about 9 ms more, for the gateway's call to a catalog.
+
+Memory was read 45 s after the first creation, without a forced garbage collection, so it is an upper bound. No gateway had a key at that time. We attribute their difference to garbage from the creations, which ended
+later in the runs with keys, but did not confirm that.
