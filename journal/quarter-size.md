@@ -120,3 +120,9 @@ The large run's figures rule out two earlier guesses:
 
 So several gateways were probably at their limit, while the median stayed under 50 ms. That fits slow appends for a part of the requests. At 74 MB/s, a queue node uses up its spare log files, at most 2 GiB, within 29 s, and then writes to new disk blocks.
 This is only a guess: on this machine, a synced write of 1.5 MiB took 2.4 ms to new files, and 2.3-2.6 ms to reused ones. The next run can decide it by `zorvane_gateway_ingest_stage_seconds_total` and `zorvane_queue_wal_sync_seconds`.
+
+## The third question
+
+Since the second run, a first load scans each row about once, the history comes with its token index, and a tenant's lookups are bounded. One machine shows each of those, but with a simulated link and a fiftieth of the panels.
+It did not reproduce the refusals without quorum at all. **On the same machines, does the first load now end, which gates hold after it, and which stage of a request is slow without quorum?**
+A smaller cluster has neither the queue's 74 MB/s per node nor six workers' links, and could not be compared with the second run.
