@@ -48,6 +48,8 @@ func TestColdQueryReadsTheFooterAndThenAllThatItNeeds(t *testing.T) {
 		// The bounds of sequence leave one row group, so the token filters could exclude little.
 		"SELECT count(*) FROM logs WHERE sequence < 100 AND trace_id = lpad('a', 32, '0')": 2,
 		"SELECT count(*) FROM logs WHERE trace_id = lpad('a', 32, '0')":                    3,
+		// The output is large, but the bounds leave one row group.
+		"SELECT max(padding) FROM logs WHERE sequence < 100": 2,
 		// The outputs that the filter does not read are small.
 		"SELECT service, max(padding) FROM logs WHERE padding LIKE '%abcd%' GROUP BY 1": 2,
 		// A row group that overlaps the time range is all but certain to have a row in it.

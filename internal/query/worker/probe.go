@@ -52,6 +52,12 @@ const maxLatencyBoundFiles = 8
 var _ scan.LatencySource = (*source)(nil)
 
 // IsLatencyBound implements scan.LatencySource. A file whose footer was cached is likely to have its filters cached, or to be searched again.
-func (s *source) IsLatencyBound() bool {
-	return !s.isSmall() && !s.isReopened.Load() && s.bytesPerWorker <= maxLatencyBoundFiles*s.file.Size
+func (r *fileReader) IsLatencyBound() bool {
+	return !r.isSmall() && !r.isReopened.Load() && r.bytesPerWorker <= maxLatencyBoundFiles*r.file.Size
+}
+
+// hasLocatedMatches reports whether pruning has left so few row groups of a cold file that they probably match. Fetching their
+// outputs with the filter's columns then saves a round trip.
+func (s *fileScan) hasLocatedMatches(rowGroups []int) bool {
+	return !s.isProbe && s.reader.IsLatencyBound() && len(rowGroups) <= min(minProbedRowGroups, len(s.reader.footer.RowGroups)/2)
 }

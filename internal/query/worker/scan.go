@@ -168,7 +168,7 @@ func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats 
 // quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
 // It expects matches until a batch shows that they are rare.
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
-	batchSize, expectsMatches := len(rowGroups), s.isEager
+	batchSize, expectsMatches := len(rowGroups), s.isEager || s.hasLocatedMatches(rowGroups)
 	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
 		batchSize, expectsMatches = countOverlappingRowGroups(s.reader.footer.RowGroups, rowGroups, s.plan.TimeOrder), true
 	}
