@@ -1,6 +1,6 @@
 # Bounding the work of refusing
 
-This continues [overload.md](overload.md). **The gate at four times the capacity is still missed, and those at twice the capacity over TLS and HTTP/2 in some runs.** [A second pass](#a-second-pass) has the current design.
+This continues [overload.md](overload.md). **The gate at four times the capacity is still missed, and those at twice the capacity over TLS and HTTP/2 in some runs.** [A second pass](#a-second-pass) has the current design, and [the last section](#the-frame-loop-and-the-spike-on-idle-cores) runs on idle cores.
 
 ## Problem
 
@@ -134,3 +134,32 @@ their fair share. Semicolons separate runs, and bold misses a gate.
 
 A refusal costs a gateway about a ninth of a served request, and a TLS handshake more than a request. So end TLS at the load balancer where the network
 allows it, and let it repeat refusals. [refusals.md](refusals.md) has the causes, and [overload.md](overload.md) earlier runs of the other scenarios.
+
+## The frame loop and the spike, on idle cores
+
+Four clusters ran at once on an idle VM, each with one gateway on one vCPU, the other roles on four and the driver on two. Flags were
+`--tenants 1000 --pairs 1 --duration 10s --peak-rate 450000`, and the two builds alternated. The capacity with HTTP/1.1 had been 440,000-590,000 events/s on another such VM. Every run stored each event exactly once.
+
+**Is a frame loop of our own worth its 900 lines?** The other build gave HTTP/2 connections to net/http, and charged their refusals 100 µs. Neither had TLS. Cells are the p99 in ms, and the 429s, of the ten largest
+quiet tenants, or in the overload of those under their share. Bold misses a gate.
+
+| scenario | frame loop | net/http |
+|---|---|---|
+| `over-quota --spike-in-flight 4000`, 16 connections | 45; 37; 38 | 121; **5,509 (507); 3,041 (70)** |
+| The same on 1,000 connections | 116; 38; 46 | **9,038 (2,179); 5,191 (285); 927 (4)** |
+| `overload-2x`, 16 connections | 179; 43; 48 | **2,351 (58); 662; 554**, with a goodput of **52-72%** |
+
+The frame loop met every gate in nine of nine runs, and net/http in one. So it stays.
+
+An earlier series had `--peak-rate 600000`, which was above that VM's capacity: even with the frame loop, the calm load took 64-84% of the core. **Both missed a gate in all nine runs.** The frame loop's largest tenants had 760-8,186 ms beside a flood,
+and net/http's 9,591-33,396. So a flood of 4,000 streams needs about 0.2 cores of slack, and pacing does not protect a gateway that lacks them.
+
+**A spike to 90% misses its own p99 when 90% does not fit.** Cells are that p99 in ms, and the gateway's mean use of its core during the spike.
+
+| capacity | `minQueueFactor` of 4 | of 16 |
+|---|---|---|
+| Set to 450,000 | 76 (0.80); 45 (0.70); 50 (0.76) | 59 (0.77); 48 (0.73); 121 (0.78) |
+| Measured for 6 s before each run | **318** (0.88); **5,089** (0.87); 63 (0.78) | 101 (0.83); 210 (0.91); **4,013** (0.95) |
+
+All eight runs at up to 0.83 passed, and three of the four above missed. The host withheld CPU in the second row. The spike gets all of the queueing, and under half of the service. So by the time that the queue is full,
+it has waited 0.4-0.7 s and has missed the gate already. A longer queue only postpones the 429s, whose `Retry-After` makes the p99 4-5 s, and the last run filled it too. It was not adopted.
