@@ -26,6 +26,14 @@ type snapshotFiles struct {
 	hasCommits bool
 }
 
+// getChangedFiles returns files that include each one with rows that the spans lack.
+func (f *snapshotFiles) getChangedFiles() []catalogclient.File {
+	if f.hasCommits {
+		return f.commits
+	}
+	return f.Files
+}
+
 // listFiles returns the live files in ranges, which ascend, and the commits that the spans of u.set lack.
 func (u *update) listFiles(ctx context.Context, ranges []plan.TimeRange) (files *snapshotFiles, err error) {
 	for range maxListingCount {

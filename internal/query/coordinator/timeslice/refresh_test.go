@@ -2,6 +2,7 @@ package timeslice_test
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,23 @@ func TestWideCellIsDividedBeforeTheStartCutsIt(t *testing.T) {
 			scanningCount += min(x.countScannedRows(newAlignedRequest(sumSQL, window, time.Minute)), 1)
 		}
 		require.LessOrEqual(x.t, scanningCount, 1, "only the first move of the start shows that it is not aligned to the cells")
+	})
+}
+
+// The window has cells of 10 s, since its events span minutes. Each cell that a scan creates takes dozens of allocations.
+func TestBackfillIsNotScannedIntoTheNarrowCellsOfRecentEvents(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		const window, eventCount = 7 * 24 * time.Hour, 10_000
+		x.commitEvents(30, 0, 10*time.Minute)
+		x.checkQuery(newAlignedRequest(sumSQL, window+time.Hour, time.Hour))
+		request := newAlignedRequest(sumSQL, window, time.Hour)
+		x.fillWindow(request)
+		x.commitEvents(eventCount, 0, 4*24*time.Hour)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.Equal(x.t, eventCount, x.countScannedRows(request))
+		runtime.ReadMemStats(&after)
+		require.Less(x.t, after.Mallocs-before.Mallocs, uint64(5*eventCount))
 	})
 }
 

@@ -124,6 +124,10 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	}
 	u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
 	u.resolution.narrowLastSpan(set)
+	// A backfill of days could otherwise get a cell of seconds for each of its rows.
+	if cellCount := estimateCellCount(set, files.getChangedFiles()); cellCount > maxLeafCount && u.width == 0 && len(set.listSnapshots()) == 1 {
+		u.resolution.widenCells(set, int(cellCount))
+	}
 
 	gaps := set.listGaps(u.bounds)
 	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
@@ -160,7 +164,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	}
 	if u.width == 0 {
 		u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
-		if u.resolution.widenCells(set); isComplete {
+		if u.resolution.widenCells(set, 0); isComplete {
 			set.addRollups()
 		}
 	}
@@ -240,10 +244,10 @@ func (u *update) removeCompactedCells(ctx context.Context, files *snapshotFiles)
 
 // planJobs returns the scans that bring the spans to the snapshot of files and cover gapGrid, and changes the spans accordingly.
 func (u *update) planJobs(files *snapshotFiles, gapGrid plan.Grid) (jobs []Job) {
-	set, newFiles := u.set, files.Files
+	set, newFiles := u.set, files.getChangedFiles()
 	if oldest, _ := set.getSnapshots(); files.hasCommits {
 		// A gap that had no rows at that snapshot, as after the previous end of the window, needs only the commits.
-		newFiles, gapGrid = files.commits, slices.DeleteFunc(gapGrid, func(gap plan.GridSpan) bool {
+		gapGrid = slices.DeleteFunc(gapGrid, func(gap plan.GridSpan) bool {
 			wasEmpty := oldest > 0 && !slices.ContainsFunc(files.Files, func(file catalogclient.File) bool {
 				return file.OldestRevision <= oldest && gap.Overlaps(worker.GetTimeRange(&file))
 			})

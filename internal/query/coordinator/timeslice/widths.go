@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
 
@@ -129,15 +130,27 @@ func (r resolution) narrowLastSpan(set *sliceSet) {
 // getLookahead returns how long before the start reaches a cell of the given width it is divided.
 func getLookahead(width int64) int64 { return max(width/4, minLookahead) }
 
+// estimateCellCount returns about the most cells of set in which files have rows.
+func estimateCellCount(set *sliceSet, files []catalogclient.File) (cellCount float64) {
+	fileBounds := getFileBounds(files)
+	for _, covered := range set.spans {
+		if covered.Width != 0 && covered.Overlaps(fileBounds) {
+			bounds := covered.Intersect(fileBounds)
+			cellCount += min(estimateRowCount(files, bounds), float64(getDuration(bounds))/float64(covered.Width))
+		}
+	}
+	return cellCount
+}
+
 // widenCells merges the leaves into cells of r.width, except those near the start, once there are twice as many as r allows.
-// REQUIRES: all spans have one snapshot.
-func (r resolution) widenCells(set *sliceSet) {
+// It counts addedCount leaves that a scan is about to add. REQUIRES: all spans have one snapshot.
+func (r resolution) widenCells(set *sliceSet, addedCount int) {
 	boundary := getAlignedCell(addSaturating(r.bounds.Min, getLookahead(r.width)), r.width).Max
 	if boundary == math.MaxInt64 {
 		return
 	}
 	first, _ := findOverlapping(set.leaves, plan.TimeRange{Min: boundary + 1, Max: math.MaxInt64})
-	if len(set.leaves)-first <= 2*r.leafCount {
+	if len(set.leaves)-first+addedCount <= 2*r.leafCount {
 		return
 	}
 	isNarrow := func(covered span) bool { return covered.Width != 0 && covered.Width < r.width && !covered.KeepsRows }
