@@ -164,3 +164,17 @@ So the unit tests that use etcd need cores: they fail on a machine that is overl
 `TestHeavyTenantOverflowsReservesAndIsThrottledOnBacklog` failed once in CI with `-race`, with a record in partition 8 while 9 was reserved. An append that is 80 ms late
 is hedged to the next overflow partition, as designed, and the test allowed no record there. A delay of 150 ms in one append gave the same failure.
 The test now allows as many records outside the reservation as the gateways count hedges, so without a hedge it asserts what it did before. It passes with that delay.
+
+## A late trim, a backfill, and a burst
+
+| test | cause | fix |
+|---|---|---|
+| `TestAnswersAreEqualWithAndWithoutSealingUnderKillsAndARestore`, once in CI | `finish-restore` scanned a partition from its trim position, and a trim arrived in between. The likely sender is a writer whose sync had succeeded before the metastore died, and whose second read of the positions the restored store answered | The scan continues after a trim of committed records. A trim past the commit still fails |
+| `TestDeletionsMatchTheirModel` with seed 6, 3 of 7 beside other suites | A window over 10 minutes of events had cells of 10 s for all time. A request with 20,000 events of four days got a cell for most of them, and the cells were widened only afterwards. The refresh took up to 1,150 ms of CPU, and over its timeout of 5 s on busy cores | The cells are widened before a scan that would add over 1,500. The most CPU time of a slow query was then 51 ms, and 11 of 11 runs had no timeout |
+| `TestScanDoesNotKeepTheStoreThrottling`, 1 of 1 beside other tests, and 3 of 6 when starved | Each flow may send 128 reads at once, whatever its limit. A timeline showed up to 1,800 refusals from those bursts, which on slow cores fell inside the measured 8 s | The test starts to measure once as many reads were served as the bursts have. It then had 6 to 25 refusals for 100 served reads, and 38 to 90 without the limit. Its bound is still 33 |
+| `TestAnswerIsIndependentOfWorkersCachesAndCompaction`, once, with 661 bytes reserved | By reading: `context.AfterFunc` releases the memory of a result, in a goroutine that can run after the query has returned | The test waits for zero |
+| `TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries` | By reading: it waited for the readiness of a compactor that exits at its first upload | It does not wait |
+| `TestCutOffNodesServeNoDeletedEventAfterTheReply` | By reading: it made one attempt of a stale query just after a catalog was reconnected | It repeats a refused query. A wrong count fails at once |
+
+The late trim loses nothing. A trim needs a sync of the change log, so a restore with the whole log has its commit, and one without it waits for `TrimTimeout` and inspects again.
+The comment of the scan had claimed that nothing is trimmed before a restore is finished, which holds only for trims that the restored store allows.
