@@ -227,6 +227,45 @@ So a cost of a few percent is possible. Over all 20 queries, one run each, the c
 **The roofline** is two rounds, the footer and the data, or about 110 ms. The better peer's mean is 20 ms from its page cache, so no change of the reads brings the cold ratio under 5. A second copy of each small read would, by the profile's
 distribution, save about 45 ms of 180 for twice the requests. It was not built.
 
+## Sixth pass: against 0.2.0
+
+Cold ratios of 3.1 and 8.2 on Loki's logs looked like a regression from the gate's 1.7 and 6.0. **The corpus and the number of cores decide those ratios, and the build hardly does.** Clusters of 0.2.0 and of the current build
+held the same events, and answered the same queries in turn, on 3 cores of a VM whose load was 80 to 150. The ratios use one run of the peers on those events and that seed, in which the answers were compared too.
+Geometric means over the compacted files, for each of three runs:
+
+| corpus | state | build | CPU ms | wall ms | CPU ratio | wall ratio |
+|---|---|---|---|---|---|---|
+| Reference, 10 million | cold | 0.2.0 | 150, 210, 174 | 178, 201, 198 | 1.0, 1.4, 1.2 | 2.9, 3.2, 3.2 |
+| | | now | 194, 192, 161 | 185, 188, 169 | 1.3, 1.3, 1.1 | 3.0, 3.0, 2.7 |
+| | warm | 0.2.0 | 41, 31, 21 | 25, 19, 14 | 0.27, 0.21, 0.14 | 0.41, 0.31, 0.22 |
+| | | now | 34, 32, 34 | 21, 19, 20 | 0.23, 0.21, 0.23 | 0.33, 0.30, 0.33 |
+| journald, 2 million | cold | 0.2.0 | 132, 98, 90 | 195, 177, 171 | 6.2, 4.6, 4.2 | 18, 16, 16 |
+| | | now, before the change below | 95, 103, 85 | 160, 163, 160 | 4.5, 4.8, 4.0 | 15, 15, 15 |
+| | warm | 0.2.0 | 9.2, 9.7, 7.0 | 6.7, 7.3, 5.1 | 0.43, 0.45, 0.33 | 0.62, 0.67, 0.48 |
+| | | now, before the change below | 8.1, **11.1, 10.8** | 5.9, **7.6, 7.5** | 0.38, 0.52, 0.50 | 0.54, 0.71, 0.70 |
+
+A cold query's wall time is round trips, so a small corpus, on which the peers are quick, has a large ratio. Uncompacted files were not compared.
+
+**The cheapest warm queries may cost a tenth more than in 0.2.0.** About 900 of them took 33%, 4% and 15% more CPU in three pairs, in gateways, catalogs and workers alike. An idle cluster takes 0.21-0.22 cores against 0.18-0.19, and
+the increase is in gateways, workers and deduplicators. Its profile is mostly the scheduler's wake-ups. Neither was reduced.
+
+The CPU of cheap cold queries is flat too. The roles that only idle meanwhile are about 30%, and the object store 15%. Of the workers' and the store's profile, decompression and page faults have 9% and 8%, and the S3 client 13%.
+
+A log of the reads showed one avoidable round. An aggregation over one source read the source's column, and only then the text, although the footer had left one row group. A first open that leaves at most two row groups, and at most
+half of the file's, now fetches both at once. Cold wall ms on 2 million of Loki's logs, with the change made on journald's, as medians of 10 literals in three alternating pairs:
+
+| query | before | after | MB before | after |
+|---|---|---|---|---|
+| A source's JSON levels | 161, 180, 219 | 146, 143, 136 | 7.6 | 8.5 |
+| A source's prefix per minute | 116, 138, 121 | **126**, 128, **136** | 3.1 | 3.0 |
+| An address by group | 171, 182, 199 | **180, 209**, 172 | 7.9 | 8.5 |
+| A source's substring | 98, 97, 98 | 91, **98, 105** | 3.1 | 3.2 |
+
+So one query of the twenty gains. The others make two or three rounds, each as slow as its slowest read. Two changes were rejected without a trial:
+
+- **The filters in the footer's read** would save a round only in files as small as the benchmark's. A full file's filters have 39 MB.
+- **Pieces of 1 MB in place of a read of 3.5 MB** would save 29 ms of transfer, and lose about 18 ms to the slowest of four requests.
+
 ## Summaries against an inverted index
 
 `experiments/lookup_indexes.go` builds each design over 4 million compacted Kubernetes events in 5 files, which stand for a day, and counts what a lookup of one token reads before the data.
