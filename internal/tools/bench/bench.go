@@ -34,7 +34,7 @@ type Config struct {
 	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
 	Windows          string         `default:"short" enum:"short,mixed" help:"Windows of the dashboards: short is 15 minutes. mixed is 15 minutes to 7 days, with the range in the request or in the SQL."`
 	AlignRanges      bool           `help:"Round the start of each window down to the dashboard's time bucket, as the web UI does."`
-	HistoryEvents    int            `help:"First fill the windows with hard links to generated files, about 4 times this many events in all (try 50000000). It restarts the catalogs of a development cluster, and waits for those of another to stop."`
+	HistoryEvents    int            `help:"First fill the windows at --rate with hard links to generated files. The files hold about 4 times this many events (try 50000000), and their links many more. It restarts the catalogs of a development cluster, and waits for those of another to stop."`
 	LateFraction     float64        `help:"Fraction of requests whose events are 1 s to 6 h old."`
 	ReplaceWorkersAt time.Duration  `help:"Kill every query worker of the development cluster after this time, so that empty ones replace them."`
 	Disturbances     time.Duration  `help:"After --duration, judge the gates in periods of this length: calm; a spike, scans and failing writers at once; new query workers; a paused zone, if there are several; and no metastore quorum. It needs --history-events, and injects the faults only into a development cluster."`
