@@ -173,6 +173,7 @@ The test now allows as many records outside the reservation as the gateways coun
 | `TestDeletionsMatchTheirModel` with seed 6, 3 of 7 beside other suites | A window over 10 minutes of events had cells of 10 s for all time. A request with 20,000 events of four days got a cell for most of them, and the cells were widened only afterwards. The refresh took up to 1,150 ms of CPU, and over its timeout of 5 s on busy cores | The cells are widened before a scan that would add over 1,500. The most CPU time of a slow query was then 51 ms, and 11 of 11 runs had no timeout |
 | `TestScanDoesNotKeepTheStoreThrottling`, 1 of 1 beside other tests, and 3 of 6 when starved | Each flow may send 128 reads at once, whatever its limit. A timeline showed up to 1,800 refusals from those bursts, which on slow cores fell inside the measured 8 s | The test starts to measure once as many reads were served as the bursts have. It then had 6 to 25 refusals for 100 served reads, and 38 to 90 without the limit. Its bound is still 33 |
 | `TestAnswerIsIndependentOfWorkersCachesAndCompaction`, once, with 661 bytes reserved | By reading: `context.AfterFunc` releases the memory of a result, in a goroutine that can run after the query has returned | The test waits for zero |
+| `TestUsageIsExactThroughFailoversAndARestore`, 1 of 6 on busy cores | One query was billed three times, with the bytes of one read. We infer that the gateway hedged it on all three workers, and [each such attempt counts](../docs/formats/usage.md#what-is-counted) | This test and `TestTenantIsBilledSuspendedAndDeleted` have one query worker, and still require exact sums. Billing only the first attempt would be fairer, and was not built |
 | `TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries` | By reading: it waited for the readiness of a compactor that exits at its first upload | It does not wait |
 | `TestCutOffNodesServeNoDeletedEventAfterTheReply` | By reading: it made one attempt of a stale query just after a catalog was reconnected | It repeats a refused query. A wrong count fails at once |
 

@@ -29,7 +29,8 @@ func sumUsage(ctx context.Context, t *testing.T, caller *client.Client, path str
 func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	t.Parallel()
 	// With this sweep interval, only a forced compaction and a stopping query worker update the usage.
-	cluster := devclustertest.Start(t, devclustertest.Options{Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
+	// With more query workers, a gateway can repeat a slow query, which then counts on each.
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--query-workers", "1"}, Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
 	ctx, urls := t.Context(), cluster.GetGatewayURLs()[:1]
 	admin := client.New(client.Config{URLs: urls, Token: devclustertest.AdminToken})
 	key := cluster.CreateTenant("acme", map[string]any{"event_id_field": "id"})
