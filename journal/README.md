@@ -78,6 +78,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [dashboard-caches](dashboard-caches.md): the result caches that slices replaced.
 - [time-slices](time-slices.md): refreshing a dashboard incrementally.
 - [shared-scans](shared-scans.md): sharing scans among a dashboard's panels.
+- [first-load](first-load.md): why first loads repeated their scans under load.
 - [query-progress](query-progress.md): progress and partial results.
 
 ## Isolation

@@ -93,9 +93,8 @@ Refusing cold queries there would fail them for as long as a gateway cannot reac
 
 ## What remains
 
-- A panel that arrives after the first step of its dashboard reads all files again.
 - In a shared scan, the token filters of a file prune only if every member has a filter.
-- Gateways still leave a busy coordinator. The fallback then holds a copy of the slices, and repeats fills with idle capacity.
+- Gateways still leave a busy coordinator, and the fallback then holds a copy of the slices. [Later changes](first-load.md) keep it from filling, and let a late panel join the others.
 - Under overload a large fill gets its first step, and so its first partial result, only after the smaller ones.
 
 ## The main job through its failures

@@ -11,7 +11,7 @@ import (
 
 // fillGroup holds the fills of one table over about the same range, as those of a dashboard's panels. They take each step together,
 // from the latest of the starts that they propose. So a panel that arrives late catches up while the others wait, and from then on
-// each file is read once for all (journal/shared-scans.md). The mutex of the gatherer guards it.
+// each file is read once for all (journal/first-load.md). The mutex of the gatherer guards it.
 //
 // Invariant: delayRowCount never exceeds the rows that remained when a member joined, so new members at most double a fill's work.
 type fillGroup struct {
