@@ -66,7 +66,7 @@ func TestNoKeyDecryptsTheLoggedLabelsOfErasedEvents(t *testing.T) {
 	c.Metastore.UseDocumentKeys(c.Catalog) // As after a restart.
 	decrypted, err := c.Metastore.DecodeDocuments(ctx, owner, logged[owner])
 	require.NoError(t, err)
-	require.Empty(t, string(decrypted["users"]))
+	require.Equal(t, string(kept), string(decrypted["users"]), "a gateway that has read a state before the rotations gets the current one")
 	for _, location := range c.Objects.Locations() {
 		require.ErrorIs(t, c.Objects.ReadCopyInto(ctx, location, firstKey.Object, 0, make([]byte, 1)), objstore.ErrNotFound)
 	}

@@ -52,6 +52,7 @@ func (c DocumentStore) UseDocumentKeys(source DocumentKeySource) {
 type documentCipher struct {
 	// keys is nil without UseDocumentKeys.
 	keys  *documentKeys
+	etcd  *etcdclient.Client
 	owner tenant.Ref
 	key   packmeta.DocumentKey
 	// isCurrent means that key was the tenant's after the values to decode had been written.
@@ -59,7 +60,7 @@ type documentCipher struct {
 }
 
 func (c *connection) newDocumentCipher(owner tenant.Ref) *documentCipher {
-	d := &documentCipher{keys: c.documentKeys, owner: owner}
+	d := &documentCipher{keys: c.documentKeys, etcd: c.etcd, owner: owner}
 	if d.keys != nil {
 		d.key, _ = d.keys.cached.Get(owner, struct{}{})
 	}
@@ -96,7 +97,11 @@ func (d *documentCipher) loadOrCreateKey(ctx context.Context) error {
 func (d *documentCipher) getEntryKey() string { return schema.EntryPrefix + d.key.Object }
 
 func (d *documentCipher) getAESKeys(storageKey string) (current, previous []byte) {
-	return d.key.GetAESKeys(strings.HasPrefix(storageKey, AlertStateKind.prefix))
+	return d.key.GetAESKeys(isAlertStateKey(storageKey))
+}
+
+func isAlertStateKey(storageKey string) bool {
+	return strings.HasPrefix(storageKey, AlertStateKind.prefix)
 }
 
 func newAEAD(aesKey []byte) (cipher.AEAD, error) {
@@ -160,15 +165,25 @@ func (d *documentCipher) decodeWithKey(stored *mvccpb.KeyValue) (document Docume
 	return document, nil
 }
 
-// decode is decodeWithKey, but loads the key if it needs to. stored must have been read before the first call.
+// decode is decodeWithKey, but loads the key if it needs to. stored must have been read before the first call. If a rotation has since
+// removed the AES key of an alert state, it decodes the value that has replaced stored.
 func (d *documentCipher) decode(ctx context.Context, stored *mvccpb.KeyValue) (Document, error) {
-	document, err := d.decodeWithKey(stored)
-	if errors.Is(err, errKeyNeeded) {
-		if err = d.loadKey(ctx); err == nil {
-			return d.decodeWithKey(stored)
+	for {
+		document, err := d.decodeWithKey(stored)
+		if errors.Is(err, errKeyNeeded) {
+			if err = d.loadKey(ctx); err == nil {
+				document, err = d.decodeWithKey(stored)
+			}
 		}
+		if err != nil || document.Definition != nil || !isEncrypted(stored) || !isAlertStateKey(string(stored.Key)) {
+			return document, err
+		}
+		response, err := d.etcd.ReadKeys(ctx, string(stored.Key))
+		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].ModRevision == stored.ModRevision {
+			return document, err
+		}
+		stored, d.isCurrent = response.Kvs[0], false
 	}
-	return document, err
 }
 
 // decodeAll decodes documents of the tenant, and omits the erased ones.
