@@ -63,6 +63,9 @@ now has the revision of the last deletion too.
 That leaves a retry that was checked before the deletion and is committed after it. Letting each commit compare that revision would have let one tenant's deletions reject every shared pack. So the deletion closes the gap itself: it waits for the
 queue once more, and adds a second entry in the rare case of a match. The reply takes up to one more flush interval while the tenant sends.
 
+The first version let any attempt add that entry. One from a paused gateway could arrive after another had got its reply, and erased a second import. The controller now ignores the attempts of a settled deletion.
+It also compared an event whose ID a rule had redacted by its stored fields, and so dropped a new event that equalled a deleted one only after redaction. Such an event is now compared only by its key.
+
 ### Cost
 
 A tenant without deletions pays one lookup in the view for each record, and two bytes in each keyless one. Each cycle reads one more key in the same transaction. An erased row leaves one entry of about 9 bytes, and two if it has a key.

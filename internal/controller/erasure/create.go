@@ -42,6 +42,9 @@ func (m *Manager) CreateDeletion(ctx context.Context, request *catalogclient.Del
 	if err != nil && apierror.From(err).Class != apierror.NotFound {
 		return nil, err
 	}
+	if record.IsSettled { // Another attempt may have got its reply, so a new entry would cover events that were sent after it.
+		return &record.Snapshot, nil
+	}
 	if hasRecord := err == nil; !hasRecord || record.Snapshot <= request.CoveredSnapshot {
 		if !hasEntry {
 			if entry, err = m.addEntry(ctx, request, !hasRecord); err != nil {

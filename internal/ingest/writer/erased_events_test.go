@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // newDeletionRequest selects the events that match condition and are not in the future.
@@ -158,6 +159,70 @@ func TestDeletionThatIsExtendedAfterItsRewriteErasesTheLaterMatches(t *testing.T
 	c.StartCompactor()
 	c.waitForErasure()
 	c.requireIDs(0, 2)
+}
+
+// The attempt of a paused gateway can reach the controller after another attempt has got the reply.
+func TestLateAttemptOfASettledDeletionErasesNoLaterEvent(t *testing.T) {
+	t.Parallel()
+	c, eventTime := startCluster(t), time.Now().Add(-time.Minute)
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2}, eventTime: eventTime})
+	c.hideEvents("id <> 2")
+	attempt := c.newDeletionRequest("id <> 2")
+	attempt.IsSettled = true
+	settledSnapshot, err := c.Catalog.CreateDeletion(t.Context(), attempt)
+	require.NoError(t, err)
+	c.commitRequests(sharedPartition, request{ids: []int64{3}, eventTime: eventTime, key: "a second import"})
+	attempt.CoveredSnapshot = settledSnapshot
+	snapshot, err := c.Catalog.CreateDeletion(t.Context(), attempt)
+	require.NoError(t, err)
+	c.waitForErasure()
+	c.requireIDs(0, 2, 3)
+	require.Equal(t, settledSnapshot, snapshot)
+}
+
+func TestEventWithAnotherIDIsStoredIfItEqualsADeletedOneAfterRedaction(t *testing.T) {
+	t.Parallel()
+	c, eventTime := startCluster(t), time.Now().Add(-time.Minute).UnixNano()
+	commitEvent := func(email string) {
+		newRows := func(email string) *batch.Batch {
+			return batch.FromEvents([]batch.Event{{Time: eventTime, Fields: map[string]any{"id": int64(1), "tenant": c.stream.Tenant.ID, "email": email}}})
+		}
+		record := batch.Record{Header: decodeTestHeader(t, c.encodeRequest(c.stream, request{ids: []int64{1}, eventTime: time.Unix(0, eventTime), eventIDField: "email", key: email})), Batch: *newRows(email)}
+		record.ReplaceRows(newRows("[redacted]"), nil)
+		c.appendRecord(sharedPartition, batch.AppendRecord(nil, record.Header, &record.Batch))
+		c.waitForCommit(sharedPartition)
+	}
+	commitEvent("first@example.com")
+	c.hideEvents("id = 1")
+	commitEvent("second@example.com")
+	c.waitForErasure()
+	c.requireIDs(0, 1)
+	commitEvent("third@example.com")
+	c.requireIDs(0, 1, 1)
+}
+
+// A lookup of events that are later than the deletion searches only the files from before it, and a replay writes a later one.
+func TestKnownBugRegroupedRetryRestoresAFutureEventThatWasInQuarantine(t *testing.T) {
+	t.Parallel()
+	c, original := startCluster(t), request{ids: []int64{1, 2}, eventTime: time.Now().Add(time.Hour)}
+	_, pointer := c.uploadRequest(original)
+	restorePayload := func() {}
+	if !knownbugs.IsControl() {
+		restorePayload = c.loseObject(pointer.Object.FormatName())
+	}
+	c.appendRecord(sharedPartition, pointer.Encode())
+	c.waitForCommit(sharedPartition)
+	deletionRequest := c.newDeletionRequest("id = 1")
+	deletionRequest.MaxTime = original.eventTime.Add(time.Hour).UnixNano()
+	_, err := c.Catalog.CreateDeletion(t.Context(), deletionRequest)
+	require.NoError(t, err)
+	restorePayload()
+	c.waitForErasure()
+	c.requireIDs(0, 2)
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 3}, eventTime: original.eventTime})
+	c.WaitUntil("the retry is stored", func() bool { return slices.Contains(c.ReadIDs(c.stream), 3) })
+	ids := c.ReadIDs(c.stream)
+	knownbugs.ReportResult(t, slices.Contains(ids, 1), "the table has the events %v: expected 2 and 3", ids)
 }
 
 // countingCatalog counts the listings of lookups.

@@ -101,7 +101,9 @@ func (r *Record) ListErasureQueries(bounds ErasureBounds) (queries []Fingerprint
 			} else if event.hash != contentHashes[event.row] { // A rule has changed the event.
 				addContent(event.row, event.hash, unixNanos)
 			}
-			addContent(event.row, contentHashes[event.row], unixNanos)
+			if event.scheme == wholeEventScheme || !event.isAltered { // A row whose ID is redacted can equal that of another ID.
+				addContent(event.row, contentHashes[event.row], unixNanos)
+			}
 		}
 	}
 	if r.mayBeRegrouped() {
