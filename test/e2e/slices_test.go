@@ -72,13 +72,14 @@ func TestDashboardSurvivesItsWorkersAndFollowsRetention(t *testing.T) {
 	// The spans of the checkpoint can have two snapshots, and a new file is scanned for each.
 	require.LessOrEqual(t, refreshPanel(612), int64(2*(5+7)), "the new workers resume from the checkpoint")
 
+	// Any refresh can reach another of the new workers, which also starts from the checkpoint. None may scan the first 600 events.
 	ingestEvents(3, 0)
-	require.LessOrEqual(t, refreshPanel(615), int64(2*(3+7)))
+	require.LessOrEqual(t, refreshPanel(615), int64(2*(5+7+3)))
 	ingestEvents(1, 0)
 	for _, node := range cluster.ListNodes("catalog") {
 		cluster.SignalNode(node.Name, syscall.SIGKILL)
 	}
-	require.LessOrEqual(t, refreshPanel(616), int64(2*(1+3)), "new catalogs rebuild the table's history")
+	require.LessOrEqual(t, refreshPanel(616), int64(2*(5+7+3+1)), "new catalogs rebuild the table's history")
 
 	for _, step := range []struct {
 		retention  string
