@@ -66,6 +66,12 @@ queue once more, and adds a second entry in the rare case of a match. The reply 
 The first version let any attempt add that entry. One from a paused gateway could arrive after another had got its reply, and erased a second import. The controller now ignores the attempts of a settled deletion.
 It also compared an event whose ID a rule had redacted by its stored fields, and so dropped a new event that equalled a deleted one only after redaction. Such an event is now compared only by its key.
 
+Content keys had the same loss, which a test reproduced: two events of one millisecond differed only in a redacted address, one was deleted, and the other arrived afterwards and was dropped. Such an event is now compared by its key and by
+its fields as they were sent. The cost is that a retry restores a deleted, redacted event if its request starts with other events, because its key is then another, and the erased row has only the redacted fields.
+A second fingerprint for each redacted event, of its original fields, would recognize that retry. It was not built.
+
+An event without a key is still compared after redaction, since its record has nothing else. Marking the redacted rows would store such new events, and would also restore every redacted event of a regrouped retry. It was not built.
+
 ### Cost
 
 A tenant without deletions pays one lookup in the view for each record, and two bytes in each keyless one. Each cycle reads one more key in the same transaction. An erased row leaves one entry of about 9 bytes, and two if it has a key.

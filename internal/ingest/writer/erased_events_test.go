@@ -180,25 +180,52 @@ func TestLateAttemptOfASettledDeletionErasesNoLaterEvent(t *testing.T) {
 	require.Equal(t, settledSnapshot, snapshot)
 }
 
-func TestEventWithAnotherIDIsStoredIfItEqualsADeletedOneAfterRedaction(t *testing.T) {
+func TestNewEventIsStoredIfItEqualsADeletedOneOnlyAfterRedaction(t *testing.T) {
 	t.Parallel()
-	c, eventTime := startCluster(t), time.Now().Add(-time.Minute).UnixNano()
-	commitEvent := func(email string) {
-		newRows := func(email string) *batch.Batch {
-			return batch.FromEvents([]batch.Event{{Time: eventTime, Fields: map[string]any{"id": int64(1), "tenant": c.stream.Tenant.ID, "email": email}}})
-		}
-		record := batch.Record{Header: decodeTestHeader(t, c.encodeRequest(c.stream, request{ids: []int64{1}, eventTime: time.Unix(0, eventTime), eventIDField: "email", key: email})), Batch: *newRows(email)}
-		record.ReplaceRows(newRows("[redacted]"), nil)
-		c.appendRecord(sharedPartition, batch.AppendRecord(nil, record.Header, &record.Batch))
-		c.waitForCommit(sharedPartition)
+	for name, eventIDField := range map[string]string{"IDs": "email", "content keys": batch.ContentKeyField} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, eventTime := startCluster(t), time.Now().Truncate(time.Second).Add(-time.Minute)
+			// commitEvents sends event 1 with email, and the events with otherIDs. Each ID is also the offset of its time in milliseconds.
+			commitEvents := func(email string, otherIDs ...int64) {
+				ids := append([]int64{1}, otherIDs...)
+				newRows := func(email string) *batch.Batch {
+					var events []batch.Event
+					for _, id := range ids {
+						events = append(events, batch.Event{Time: eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": c.stream.Tenant.ID}})
+					}
+					events[0].Fields["email"] = email
+					return batch.FromEvents(events)
+				}
+				header := decodeTestHeader(t, c.encodeRequest(c.stream, request{ids: ids, eventTime: eventTime, eventIDField: eventIDField, message: email}))
+				record := batch.Record{Header: header, Batch: *newRows(email)}
+				record.ReplaceRows(newRows("[redacted]"), nil)
+				c.appendRecord(sharedPartition, batch.AppendRecord(nil, record.Header, &record.Batch))
+				c.waitForCommit(sharedPartition)
+			}
+			commitEvents("first@example.com", 2, 3)
+			c.stopCompactor()
+			c.hideEvents("id = 1")
+			commitEvents("second@example.com", 4, 5)
+			c.StartCompactor()
+			c.waitForErasure()
+			c.requireIDs(0, 1, 2, 3, 4, 5)
+			commitEvents("third@example.com", 6, 7)
+			c.requireIDs(0, 1, 1, 2, 3, 4, 5, 6, 7)
+		})
 	}
-	commitEvent("first@example.com")
-	c.hideEvents("id = 1")
-	commitEvent("second@example.com")
-	c.waitForErasure()
-	c.requireIDs(0, 1)
-	commitEvent("third@example.com")
-	c.requireIDs(0, 1, 1)
+}
+
+func TestRetryOfADeletedEventWithARedactedContentKeyIsDropped(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Truncate(time.Second).Add(-5*testWindow)
+	attempt := request{ids: []int64{1, 2, 3, 4}, eventIDField: batch.ContentKeyField, redactedField: "message", eventTime: then, receiptTime: then.Add(time.Second)}
+	c.commitRequests(sharedPartition, attempt)
+	c.eraseEvents("id <> 3", 3)
+	c.expireClaims(time.Now().Add(-testWindow))
+	attempt.ids, attempt.receiptTime = []int64{1, 2, 3, 4, 5}, time.Time{}
+	c.commitRequests(sharedPartition, attempt)
+	c.requireIDs(0, 3, 5)
 }
 
 // A lookup of events that are later than the deletion searches only the files from before it, and a replay writes a later one.

@@ -96,12 +96,13 @@ func (r *Record) ListErasureQueries(bounds ErasureBounds) (queries []Fingerprint
 		}
 		add(event.row, FingerprintQuery{r.computeKeyIdentity(event).computeFingerprintID(), event.keyTime, event.keyTime})
 		for _, unixNanos := range slices.Compact([]int64{event.unixNanos, event.keyTime}) {
-			if event.scheme != wholeEventScheme { // A stored row can have that fingerprint of a content key too, and another request an equal event.
-				add(event.row, FingerprintQuery{newEventIdentity(code, event.hash, unixNanos).computeFingerprintID(), unixNanos, unixNanos})
-			} else if event.hash != contentHashes[event.row] { // A rule has changed the event.
+			if event.scheme == wholeEventScheme { // event.hash is from before the rules. Distinct events can be equal after redaction.
 				addContent(event.row, event.hash, unixNanos)
+				continue
 			}
-			if event.scheme == wholeEventScheme || !event.isAltered { // A row whose ID is redacted can equal that of another ID.
+			// A content key has no such query: a stored row can have that fingerprint too, and another request an equal event.
+			add(event.row, FingerprintQuery{newEventIdentity(code, event.hash, unixNanos).computeFingerprintID(), unixNanos, unixNanos})
+			if !event.isAltered { // A row whose ID is redacted can equal that of another ID.
 				addContent(event.row, contentHashes[event.row], unixNanos)
 			}
 		}
