@@ -174,7 +174,7 @@ The test now allows as many records outside the reservation as the gateways coun
 | `TestScanDoesNotKeepTheStoreThrottling`, 1 of 1 beside other tests, and 3 of 6 when starved | Each flow may send 128 reads at once, whatever its limit. A timeline showed up to 1,800 refusals from those bursts, which on slow cores fell inside the measured 8 s | The test starts to measure once as many reads were served as the bursts have. It then had 6 to 25 refusals for 100 served reads, and 38 to 90 without the limit. Its bound is still 33 |
 | `TestAnswerIsIndependentOfWorkersCachesAndCompaction`, once, with 661 bytes reserved | By reading: `context.AfterFunc` releases the memory of a result, in a goroutine that can run after the query has returned | The test waits for zero |
 | `TestUsageIsExactThroughFailoversAndARestore`, 1 of 6 on busy cores | One query was billed three times, with the bytes of one read. We infer that the gateway hedged it on all three workers, and [each such attempt counts](../docs/formats/usage.md#what-is-counted) | This test and `TestTenantIsBilledSuspendedAndDeleted` have one query worker, and still require exact sums. Billing only the first attempt would be fairer, and was not built |
-| `TestDashboardSurvivesItsWorkersAndFollowsRetention`, once | A refresh scanned 11 rows, which are all events since the checkpoint, and the bound was 8. We infer that another of the restarted workers answered it | The bounds allow the events since the checkpoint, at most 32 rows. A lost window scans over 600 |
+| `TestDashboardSurvivesItsWorkersAndFollowsRetention`, once | A refresh scanned 11 rows, which are all events since the checkpoint, and the bound was 8. We infer that another of the restarted workers answered it | The test has one query worker, and keeps its bounds. Bounds that allowed all events since the checkpoint would not have detected a worker that repeats their scan |
 | `TestDeletedEventsStayDeletedThroughCrashesARestoreAndLateRetries` | By reading: it waited for the readiness of a compactor that exits at its first upload | It does not wait |
 | `TestCutOffNodesServeNoDeletedEventAfterTheReply` | By reading: it made one attempt of a stale query just after a catalog was reconnected | It repeats a refused query. A wrong count fails at once |
 

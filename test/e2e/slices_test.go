@@ -18,7 +18,9 @@ import (
 
 func TestDashboardSurvivesItsWorkersAndFollowsRetention(t *testing.T) {
 	t.Parallel()
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--object-faults", "none"}, Environment: []string{"ZORVANE_SWEEP_INTERVAL=250ms"}})
+	// With more query workers, consecutive refreshes can reach different ones, and each of those starts from the checkpoint.
+	arguments := []string{"--object-faults", "none", "--query-workers", "1"}
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: arguments, Environment: []string{"ZORVANE_SWEEP_INTERVAL=250ms"}})
 	c := cluster.Admin.WithToken(cluster.CreateTenant("acme", nil))
 	// ingestEvents stores count events, one a minute, of which the newest has the given age.
 	ingestEvents := func(count int, age time.Duration) {
@@ -49,6 +51,7 @@ func TestDashboardSurvivesItsWorkersAndFollowsRetention(t *testing.T) {
 			}
 			require.Equal(collect, fmt.Sprint(eventCount), string(cached.Rows[0][0]))
 		}, devclustertest.Timeout, pollInterval)
+		t.Logf("the refresh with %d events scanned %d rows", eventCount, scannedCount)
 		return scannedCount
 	}
 	waitForCheckpoints := func(areExpected bool) {
@@ -70,16 +73,15 @@ func TestDashboardSurvivesItsWorkersAndFollowsRetention(t *testing.T) {
 		cluster.SignalNode(node.Name, syscall.SIGKILL)
 	}
 	// The spans of the checkpoint can have two snapshots, and a new file is scanned for each.
-	require.LessOrEqual(t, refreshPanel(612), int64(2*(5+7)), "the new workers resume from the checkpoint")
+	require.LessOrEqual(t, refreshPanel(612), int64(2*(5+7)), "the new worker resumes from the checkpoint")
 
-	// Any refresh can reach another of the new workers, which also starts from the checkpoint. None may scan the first 600 events.
 	ingestEvents(3, 0)
-	require.LessOrEqual(t, refreshPanel(615), int64(2*(5+7+3)))
+	require.LessOrEqual(t, refreshPanel(615), int64(2*(3+7)))
 	ingestEvents(1, 0)
 	for _, node := range cluster.ListNodes("catalog") {
 		cluster.SignalNode(node.Name, syscall.SIGKILL)
 	}
-	require.LessOrEqual(t, refreshPanel(616), int64(2*(5+7+3+1)), "new catalogs rebuild the table's history")
+	require.LessOrEqual(t, refreshPanel(616), int64(2*(1+3)), "new catalogs rebuild the table's history")
 
 	for _, step := range []struct {
 		retention  string
