@@ -44,6 +44,13 @@ have 4.1 MB for 6.35 GB of objects, at 13.8 bytes a row.
 Query workers hold numbered batches, and the head's entry has the last counted number of each. A push would have needed the controller to hold its reply until
 the swap. A crash loses up to 10 s of one worker's cost, which errs in the tenant's favour. A worker that stops asks for an update first.
 
+A hedged query is billed by each worker that ran it, which an expected failure shows with three. No worker knows whose response the gateway used. Two fixes were considered, and neither was built:
+
+| option | why not |
+|---|---|
+| The gateway marks an attempt that starts while another runs, and that one is not billed | The query counts nowhere if the first worker is frozen or cut off, or is cancelled before it has compiled the statement. Otherwise only the cancelled attempt's work counts |
+| The gateway reports the cost in the response that it used | Exact, but gateways would need batches and cursors too, and a query that its client cancels has no response |
+
 ## Measurements
 
 The figures are [below](#size-and-speed). The listing of all tenants over 400 days is the slowest by far, at 2 million source rows a second against 5 million for

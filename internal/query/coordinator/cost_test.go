@@ -1,0 +1,76 @@
+package coordinator_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/metadata/usage"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/querycost"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/test/knownbugs"
+)
+
+// Each coordinator bills the attempt that it has run, and does not know whether the gateway has used its response.
+func TestKnownBugHedgedQueryIsBilledForEachAttempt(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile)
+	var records []clusterview.Node
+	var view atomic.Pointer[clusterview.View]
+	view.Store(clusterview.NewView(clusterview.ViewContents{}))
+	for index := range routing.MaxAttempts {
+		n := nodetest.Start(t, routing.Role, fmt.Sprint("worker-", index))
+		coordinator.Serve(t.Context(), n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, view.Load)
+		records = append(records, clusterview.Node{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true})
+	}
+	view.Store(clusterview.NewView(clusterview.ViewContents{Revision: 1, Nodes: records}))
+	rpcClient := nodetest.Start(t, "gateway", "gateway-0").RPC
+	client := queryclient.NewClient(rpcClient, view.Load)
+
+	// Each worker but the last stops responding between the end of its attempt and its response.
+	var stalledNames sync.Map
+	var endedCount atomic.Int32
+	client.Router = routing.NewRouter(view.Load, func(_ context.Context, node routing.Node) error {
+		if _, isStalled := stalledNames.Load(node.Name); isStalled {
+			return errors.New("the probe has timed out")
+		}
+		return nil
+	})
+	sendQuery := client.SendQuery
+	client.SendQuery = func(ctx context.Context, node routing.Node, request *queryclient.Request) (*queryclient.Response, error) {
+		response, err := sendQuery(ctx, node, request)
+		if err == nil && !knownbugs.IsControl() && endedCount.Add(1) < routing.MaxAttempts {
+			stalledNames.Store(node.Name, true)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return response, err
+	}
+	response, err := client.Query(t.Context(), newRequest(sumSQL))
+	require.NoError(t, err)
+	requireEachEventOnce(t, response, tinyFile)
+
+	var billed usage.Counts
+	for _, record := range records {
+		costs, err := querycost.CollectProcedure.Call(t.Context(), rpcClient, record.URL, &packmeta.UsageCursor{})
+		require.NoError(t, err)
+		require.NoError(t, usage.VisitSeries(costs.Series, func(series usage.Series) error {
+			for _, row := range series.Rows {
+				billed.Add(row.Counts)
+			}
+			return nil
+		}))
+	}
+	require.Positive(t, billed.Queries)
+	knownbugs.ReportResult(t, billed.Queries > 1, "one query is billed %d times: expected 1", billed.Queries)
+}
