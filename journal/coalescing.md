@@ -55,6 +55,12 @@ at about 130,000 events/s on a busy VM, and grows with idle connections. Now a s
 `go test ./internal/gateway/netpoll -run '^$' -bench Burst -benchtime 60x` has 5,000 idle connections. In alternating runs on a busy VM, a burst took 4.5, 6.2 and 3.5 ms of CPU before, and 1.0, 1.2 and 0.9 after.
 At 800,000 events/s a poll is seldom empty, so no gain is expected there, and none was measured.
 
+**That change stopped the gateway under gVisor,** which notifies an epoll instance's watchers only when a member becomes pending. Nothing read the second instance, so its member stayed pending, and requests got no answer.
+Linux notifies them of every event. The member is now edge-triggered, and the poller takes its event before each dispatch, which costs one system call while it does not coalesce.
+
+With Debian's `runsc` of 2022-12-19, `runsc --network=none do` over the package's test binary hung in `TestConnectionFollowsTheContractOfNetConn` before, and passes it now. `zorvane dev` answers requests there again, as 0.2.0 does.
+`TestBusyConnectionsLoseNoEvent` still hangs there, as it did before the second instance: servers miss the end of a stream that arrives with its last bytes. The probable cause, not confirmed, is that this `runsc` reports no `EPOLLRDHUP`. CI does not run gVisor.
+
 ## A later pass
 
 The load is again 800,000 events/s with 100 dashboards, on 32 idle cores. Figures are CPU-s per million events.

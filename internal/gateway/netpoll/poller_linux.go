@@ -85,7 +85,7 @@ func (p *poller) run() {
 
 // dispatchUntilBusy dispatches each event at once. For that time, the runtime's poller watches the epoll instance.
 func (p *poller) dispatchUntilBusy(events []unix.EpollEvent) error {
-	if err := p.setWatchedEvents(unix.EPOLLIN); err != nil {
+	if err := p.setWatchedEvents(unix.EPOLLIN | unix.EPOLLET); err != nil {
 		return err
 	}
 	defer p.setWatchedEvents(0) //nolint:errcheck // A failure would only cause needless wake-ups.
@@ -95,6 +95,7 @@ func (p *poller) dispatchUntilBusy(events []unix.EpollEvent) error {
 			clear(active)
 			startedAt = now
 		}
+		takeEvents(p.watcherDescriptor, events) // gVisor reports no further event of the watcher while this one is pending.
 		for _, event := range p.dispatchEvents(events) {
 			active[event.Fd] = true
 		}
@@ -106,16 +107,22 @@ func (p *poller) setWatchedEvents(events uint32) error {
 	return unix.EpollCtl(p.watcherDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &unix.EpollEvent{Events: events})
 }
 
-// dispatchEvents wakes the goroutines of the sockets that have events, and returns those.
-func (p *poller) dispatchEvents(events []unix.EpollEvent) []unix.EpollEvent {
+// takeEvents returns the pending events of the epoll instance with descriptor, in buffer.
+func takeEvents(descriptor int, buffer []unix.EpollEvent) []unix.EpollEvent {
 	// Without a timeout the call neither blocks nor is interrupted.
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0) //nolint:gosec // The kernel fills events.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0) //nolint:gosec // The kernel fills buffer.
 	if errno != 0 {
-		panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", p.descriptor, errno))
+		panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", descriptor, errno))
 	}
+	return buffer[:count]
+}
+
+// dispatchEvents wakes the goroutines of the sockets that have events, and returns those.
+func (p *poller) dispatchEvents(buffer []unix.EpollEvent) []unix.EpollEvent {
+	events := takeEvents(p.descriptor, buffer)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range events[:count] {
+	for _, event := range events {
 		s := p.sockets[event.Fd]
 		if s == nil {
 			continue
@@ -130,5 +137,5 @@ func (p *poller) dispatchEvents(events []unix.EpollEvent) []unix.EpollEvent {
 			s.output.signal()
 		}
 	}
-	return events[:count]
+	return events
 }
