@@ -125,3 +125,11 @@ of 1.5-1.8 s, and the other two took 30-180 ms. The other dashboards' p99 stayed
 - Slices of over 1/32 of the cache are dropped, since one coordinator holds and merges them.
 - A search for whole events, or an aggregate that reads every field, keeps no rows.
 - An outage of all catalogs that exceeds the metastore's history refills every dashboard.
+
+## Waiting refreshes without a quorum
+
+Queries of one window take its lock in turn. Without a metastore quorum, each strict one held it for 3.5 s before it failed, and a query with `allow_stale` waited behind them all. Of 400 equal queries on real processes,
+253 had no answer after 2 minutes. In simulated time, 50 delayed the stale query by 175 s.
+
+An update that cannot establish the snapshot now fails the strict queries that already waited when it started, since each would have seen the same. Failing those that arrived later too would refuse them without their 3.5 s.
+So the lock is free after two updates. A burst of 400 then ended within 9.5 s, in one run.

@@ -79,9 +79,17 @@ func newUpdateState() updateState {
 // waiter is a query that holds none of its tenant's slots.
 type waiter struct {
 	window     *window
-	superseded chan struct{}
-	element    *list.Element
-	reacquire  func()
+	addedAt    time.Time
+	allowStale bool
+	// dropped gets the query's error when another query removes it from the tenant's waiters.
+	dropped   chan error
+	element   *list.Element
+	reacquire func()
+}
+
+func (w *waiter) dropLocked(err error) {
+	w.window.owner.waiters.Remove(w.element)
+	w.dropped <- err
 }
 
 type outcome struct {
@@ -135,8 +143,8 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 			return done.result, done.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-waiting.superseded:
-			return nil, apierror.New(apierror.Throttled, CodeSuperseded, "a newer refresh of the query replaced this one, since %d queries of the tenant are waiting", request.MaxWaiterCount)
+		case err := <-waiting.dropped:
+			return nil, err
 		case <-stepped:
 			w.preview(request)
 		}
@@ -169,14 +177,24 @@ func (w *Window) addWaiter(request Request) (*waiter, error) {
 		if element == nil {
 			return nil, ErrUnavailable
 		} else if oldest := element.Value.(*waiter); oldest.window == w.window {
-			waiters.Remove(element)
-			close(oldest.superseded)
+			oldest.dropLocked(apierror.New(apierror.Throttled, CodeSuperseded, "a newer refresh of the query replaced this one, since %d queries of the tenant are waiting", request.MaxWaiterCount))
 			break
 		}
 	}
-	added := &waiter{window: w.window, superseded: make(chan struct{}), reacquire: request.ReleaseSlot()}
+	added := &waiter{window: w.window, addedAt: time.Now(), allowStale: request.AllowStale, dropped: make(chan error, 1), reacquire: request.ReleaseSlot()}
 	added.element = waiters.PushBack(added)
 	return added, nil
+}
+
+// dropStrictWaitersLocked gives err to the queries that need the current snapshot and have waited since updateStart. The update
+// failed to establish it, and each of them would hold the lock for as long in its turn.
+func (w *window) dropStrictWaitersLocked(updateStart time.Time, err error) {
+	for element := w.owner.waiters.Front(); element != nil; {
+		waiting := element.Value.(*waiter)
+		if element = element.Next(); waiting.window == w && !waiting.allowStale && !waiting.addedAt.After(updateStart) {
+			waiting.dropLocked(err)
+		}
+	}
 }
 
 // removeClient lets a running update continue for abandonTimeout after the last client. It ends at once if an operator cancelled
@@ -229,10 +247,13 @@ func (w *Window) preview(request Request) {
 
 // runUpdate runs steps until the window covers the range of request. REQUIRES: the caller has taken the lock, which this releases.
 func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) (result *Result, err error) {
-	s, shared := w.store, w.window
+	s, shared, start := w.store, w.window, time.Now()
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable) {
+			shared.dropStrictWaitersLocked(start, err)
+		}
 		shared.cancelUpdate = nil
 		shared.stopAbandonTimerLocked()
 		<-shared.lock

@@ -350,3 +350,31 @@ func TestRefreshDoesNotWaitForTheStalledScansOfItsTenant(t *testing.T) {
 		require.Zero(x.t, time.Since(start), "simulated time")
 	})
 }
+
+func TestRefreshesThatWaitForOneAnotherFailTogetherWithoutAQuorum(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(time.Hour, 5, 100)
+		x.fillWindow(newAlignedRequest(sumSQL, 2*time.Hour, time.Hour))
+		x.storage.LacksQuorum.Store(true)
+		start := time.Now()
+		var group sync.WaitGroup
+		for range 50 {
+			group.Go(func() {
+				_, err := x.cluster.Query(x.t.Context(), newAlignedRequest(sumSQL, 2*time.Hour, time.Hour))
+				assert.True(x.t, apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable), "%v", err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		stale := newAlignedRequest(sumSQL, 2*time.Hour, time.Hour)
+		stale.AllowStale = true
+		_, err := x.cluster.Query(x.t.Context(), stale)
+		assert.NoError(x.t, err)
+		// On each of two workers, the first update fails, and then one that started after all queries had arrived.
+		assert.LessOrEqual(x.t, time.Since(start), 2*catalogclient.StrictTimeout+time.Second, "simulated time")
+		group.Wait()
+		require.LessOrEqual(x.t, time.Since(start), 4*catalogclient.StrictTimeout+time.Second, "simulated time")
+
+		x.storage.LacksQuorum.Store(false)
+		x.checkQuery(newAlignedRequest(sumSQL, 2*time.Hour, time.Hour))
+	})
+}
