@@ -180,40 +180,57 @@ func TestLateAttemptOfASettledDeletionErasesNoLaterEvent(t *testing.T) {
 	require.Equal(t, settledSnapshot, snapshot)
 }
 
+// commitRedactedEvents sends event 1 with email, which a rule redacts, and the events with otherIDs. Each ID is also the offset of its
+// time from eventTime, in milliseconds.
+func (c *cluster) commitRedactedEvents(eventTime time.Time, eventIDField, email string, otherIDs ...int64) {
+	ids := append([]int64{1}, otherIDs...)
+	newRows := func(email string) *batch.Batch {
+		var events []batch.Event
+		for _, id := range ids {
+			events = append(events, batch.Event{Time: eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": c.stream.Tenant.ID}})
+		}
+		events[0].Fields["email"] = email
+		return batch.FromEvents(events)
+	}
+	header := decodeTestHeader(c.t, c.encodeRequest(c.stream, request{ids: ids, eventTime: eventTime, eventIDField: eventIDField, message: email}))
+	record := batch.Record{Header: header, Batch: *newRows(email)}
+	record.ReplaceRows(newRows("[redacted]"), nil)
+	c.appendRecord(sharedPartition, batch.AppendRecord(nil, record.Header, &record.Batch))
+	c.waitForCommit(sharedPartition)
+}
+
 func TestNewEventIsStoredIfItEqualsADeletedOneOnlyAfterRedaction(t *testing.T) {
 	t.Parallel()
 	for name, eventIDField := range map[string]string{"IDs": "email", "content keys": batch.ContentKeyField} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, eventTime := startCluster(t), time.Now().Truncate(time.Second).Add(-time.Minute)
-			// commitEvents sends event 1 with email, and the events with otherIDs. Each ID is also the offset of its time in milliseconds.
-			commitEvents := func(email string, otherIDs ...int64) {
-				ids := append([]int64{1}, otherIDs...)
-				newRows := func(email string) *batch.Batch {
-					var events []batch.Event
-					for _, id := range ids {
-						events = append(events, batch.Event{Time: eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": c.stream.Tenant.ID}})
-					}
-					events[0].Fields["email"] = email
-					return batch.FromEvents(events)
-				}
-				header := decodeTestHeader(t, c.encodeRequest(c.stream, request{ids: ids, eventTime: eventTime, eventIDField: eventIDField, message: email}))
-				record := batch.Record{Header: header, Batch: *newRows(email)}
-				record.ReplaceRows(newRows("[redacted]"), nil)
-				c.appendRecord(sharedPartition, batch.AppendRecord(nil, record.Header, &record.Batch))
-				c.waitForCommit(sharedPartition)
-			}
-			commitEvents("first@example.com", 2, 3)
+			c.commitRedactedEvents(eventTime, eventIDField, "first@example.com", 2, 3)
 			c.stopCompactor()
 			c.hideEvents("id = 1")
-			commitEvents("second@example.com", 4, 5)
+			c.commitRedactedEvents(eventTime, eventIDField, "second@example.com", 4, 5)
 			c.StartCompactor()
 			c.waitForErasure()
 			c.requireIDs(0, 1, 2, 3, 4, 5)
-			commitEvents("third@example.com", 6, 7)
+			c.commitRedactedEvents(eventTime, eventIDField, "third@example.com", 6, 7)
 			c.requireIDs(0, 1, 1, 2, 3, 4, 5, 6, 7)
 		})
 	}
+}
+
+// An event without a key is compared by its time and its stored fields, since nothing records what a rule removed.
+func TestKnownBugKeylessEventIsDroppedIfItEqualsADeletedOneAfterRedaction(t *testing.T) {
+	t.Parallel()
+	c, eventTime, eventIDField := startCluster(t), time.Now().Truncate(time.Second).Add(-time.Minute), ""
+	if knownbugs.IsControl() {
+		eventIDField = "email"
+	}
+	c.commitRedactedEvents(eventTime, eventIDField, "first@example.com", 2, 3)
+	c.eraseEvents("id = 1", 2, 3)
+	c.commitRedactedEvents(eventTime, eventIDField, "second@example.com", 4, 5)
+	c.WaitUntil("the second request is stored", func() bool { return slices.Contains(c.ReadIDs(c.stream), 5) })
+	ids := c.ReadIDs(c.stream)
+	knownbugs.ReportResult(t, !slices.Contains(ids, 1), "the table has the events %v: expected 1 to 5", ids)
 }
 
 func TestRetryOfADeletedEventWithARedactedContentKeyIsDropped(t *testing.T) {
