@@ -49,8 +49,24 @@ Do those changes remove the collapse on hosts of unequal speed, and which gates 
 
 ## The second run
 
-Build `7e71bbdb`, with the same command and sizes on new machines. [docs/scale.md](../docs/scale.md) has the results: 17 gates passed, and nothing collapsed. Three things changed at once: the build,
+Build `7e71bbdb`, with the same command and sizes on new machines. 17 of 41 gates passed, all 5.8 billion events were stored once, and nothing collapsed. Three things changed at once: the build,
 the driver's choice of gateways and its limit on retries, and the hosts, which withheld 8% in place of 14%. **No writers' machine was starved this time, so only its unit test shows the moving of partitions.** One gateway had 42% steal in the first minutes, and refused nothing.
+
+Each p99 is that of the worst 10 s of the worst driver, and bold misses a gate. Freshness is measured by queries, so it includes their delay.
+The panels' p99 was their timeout of 30 s in every period, so the table has their share over 1 s, for each 30 s.
+
+| period of 2 minutes | ingest p99, ms | refused attempts | freshness p99, s | panel p50, ms | panels over 1 s, % | failed, % |
+|---|---|---|---|---|---|---|
+| Calm, after 12 minutes | 111 | 0 | 26 | 170-200 | **5-6** | **3.4-3.8** |
+| A spike of 750,000 events/s, a scan, and 27 of 75 writers killed or paused | 192 | 0 | 21 | 180-230 | **5-6** | **3.1-3.5** |
+| All query workers killed | 102 | 0 | 17 | 150-430 | **41, then 3-5** | **13, then 2.5** |
+| A zone cut off | **300.4** | 0 | **67** | 250-290 | **16-21** | **2.6-3.1** |
+| Its return | 146 | 0 | 29 | 230-330 | **25, then 8** | **2.2** |
+| No metastore quorum for the first minute | **6,215** | **83,000** | | 140-220 | **4-8** | **1.8-2.0** |
+| After that | **312** | 0 | 19 | 220-240 | **6-10** | **1.6-1.9** |
+
+The spike was accepted at the first try, with a p99 of 98 ms. All three scans of 5.8 billion rows, and all 48 ID searches in them, met their timeouts.
+Four drivers' last check of their dashboards met one too.
 
 ### Where the time goes
 
@@ -126,3 +142,40 @@ This is only a guess: on this machine, a synced write of 1.5 MiB took 2.4 ms to 
 Since the second run, a first load scans each row about once, the history comes with its token index, and a tenant's lookups are bounded. One machine shows each of those, but with a simulated link and a fiftieth of the panels.
 It did not reproduce the refusals without quorum at all. **On the same machines, does the first load now end, which gates hold after it, and which stage of a request is slow without quorum?**
 A smaller cluster has neither the queue's 74 MB/s per node nor six workers' links, and could not be compared with the second run.
+
+## The third run
+
+Build `c1f04b3d`, on new machines of the same sizes, with 14 minutes of warm-up. [docs/scale.md](../docs/scale.md) has the results. **It passed 17 of 48 gates, and 12 of the 41 that the second run had, which passed 17.**
+Four of the ingest misses were seen by one driver only. Freshness was worse than before. The load differed too: it had alert rules and an indexed history, and omitted the ungated `--searches 0.2`.
+
+### Where the time goes
+
+| phase | half | 90% | the last | limit |
+|---|---|---|---|---|
+| First load: panels that answer within 1 s | under 60 s | 120-240 s | not in 1,680 s | 600 s, for 11 bytes a row at 220 MB/s a worker |
+| New workers: the same | under 30 s | under 60 s | | |
+| An ingest request, typical and slowest 1%, calm, four of five drivers | 31 ms | | 77-98 ms | about 12 ms |
+| A panel, typical and slowest 1%, calm | 150 ms | | 2-6 s | |
+
+| % of the calm period | computing | system, mostly sending | disk | idle | withheld by the host |
+|---|---|---|---|---|---|
+| gateways | 26 | 15 | 0 | 55 | 5 |
+| queue | 15 | 29 | 2 | 49 | 5 |
+| writers and compactors | 37 | 15 | 0 | 38 | 10 |
+| query workers | 36 | 24 | 0 | 37 | 3 |
+| metastores and catalogs | 20 | 19 | 1 | 41 | 19 |
+| object stores | 10 | 21 | 1 | 57 | 10 |
+
+### What it showed
+
+| miss | measured | inferred |
+|---|---|---|
+| The first load | No fill failed in the first 12 minutes, against 3.7 a second before. Failed panels fell to 1.0% after 11 minutes and stayed at 0.7%, against 3.5%. Those are about three dashboards | The repeated work is gone. The last fills then got too small a share of the reads, because of the next row |
+| **Refreshes get dearer with time** | For a constant million new rows a second, successful panels scanned 11 million rows a second at 45 s, 25 at 250 s, 61 at 670 s, 114 at 900 s and 185 at the end. In the last quarter that was 42 rows per new row for windows of 15 minutes, and 2,900 for 7 days. The workers scanned 130-190 million a second in all | Runs of 80 s on one machine show 1.0, so they are too short to see it. [time-slices.md](time-slices.md) follows it up |
+| The workers' rate | Each read 150-210 MB/s throughout. The tunnel took 0.9 cores of one worker, whose round trips were 16 ms in place of 2, and whose read window stayed at its minimum | The tunnel bounds the reads. A real network would hide much of the row above |
+| Scans and ID searches | 34 of 48 searches succeeded, against none, with at most 390 reads. Goroutines stayed near 3,300 a worker | They get one tenant's share of a saturated link |
+| Ingest without quorum | Appends and the queue's syncs kept their times, 25 and 1 ms. From 20 s on, one gateway at a time had 70-220 requests waiting for admission, and half as much CPU again, on a machine that was 40% idle. When the quorum returned, appends took four times as long on all gateways for under 10 s, and syncs 2-7 ms | The guess about the queue's spare files was wrong. The first part looks like stalls of a second or two in a gateway's decoding, and **is not traced:** no profile covers it. The second is the writers' catch-up, which competes with appends |
+| Freshness | The backlog was at most 21 s old without the zone. After the quorum's return it reached 51 s, while one machine's writers committed half of all events. One or two metastore machines had 30-56% steal from minute 14 on | Moved partitions gather on one machine. The rest is the probes' own queries, on saturated workers |
+| Ingest p99 of 2-6 s in minutes 8-9 and 25-27 | Only one driver saw it. Its host withheld 32% of its CPU in the first, and it had 5-9% idle time in the second | Not the cluster |
+
+The full size was not run, since these misses remain.
