@@ -129,7 +129,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [where-the-time-goes](where-the-time-goes.md): a profile of the main job.
 - [scale](scale.md): the first runs on many machines, with a [chart](scale-full.svg).
 - [quarter-size](quarter-size.md): the main job at a quarter of the full size.
-- [long-histories.md](long-histories.md): simulations of 30 and 400 days.
+- [long-histories](long-histories.md): simulations of 30 and 400 days.
 - [many-tenants](many-tenants.md): 40,000 tenants.
 - [steady-state](steady-state.md): thirty days of compaction and retention.
 

@@ -173,7 +173,7 @@ Four of the ingest misses were seen by one driver only. Freshness was worse than
 | The first load | No fill failed in the first 12 minutes, against 3.7 a second before. Failed panels fell to 1.0% after 11 minutes and stayed at 0.7%, against 3.5%. Those are about three dashboards | The repeated work is gone. The last fills then got too small a share of the reads, because of the next row |
 | **Refreshes get dearer with time** | For a constant million new rows a second, successful panels scanned 11 million rows a second at 45 s, 25 at 250 s, 61 at 670 s, 114 at 900 s and 185 at the end. In the last quarter that was 42 rows per new row for windows of 15 minutes, and 2,900 for 7 days. The workers scanned 130-190 million a second in all | Runs of 80 s on one machine show 1.0, so they are too short to see it. [time-slices.md](time-slices.md) follows it up |
 | The workers' rate | Each read 150-210 MB/s throughout. The tunnel took 0.9 cores of one worker, whose round trips were 16 ms in place of 2, and whose read window stayed at its minimum | The tunnel bounds the reads. A real network would hide much of the row above |
-| Scans and ID searches | 34 of 48 searches succeeded, against none, with at most 390 reads. Goroutines stayed near 3,300 a worker | They get one tenant's share of a saturated link |
+| Scans and ID searches | 34 of 48 searches succeeded, against none, with at most 390 reads | They get one tenant's share of a saturated link |
 | Ingest without quorum | Appends and the queue's syncs kept their times, 25 and 1 ms. From 20 s on, one gateway at a time had 70-220 requests waiting for admission, and half as much CPU again, on a machine that was 40% idle. When the quorum returned, appends took four times as long on all gateways for under 10 s, and syncs 2-7 ms | The guess about the queue's spare files was wrong. The first part looks like stalls of a second or two in a gateway's decoding, and **is not traced:** no profile covers it. The second is the writers' catch-up, which competes with appends |
 | Freshness | The backlog was at most 21 s old without the zone. After the quorum's return it reached 51 s, while one machine's writers committed half of all events. One or two metastore machines had 30-56% steal from minute 14 on | Moved partitions gather on one machine. The rest is the probes' own queries, on saturated workers |
 | Ingest p99 of 2-6 s in minutes 8-9 and 25-27 | Only one driver saw it. Its host withheld 32% of its CPU in the first, and it had 5-9% idle time in the second | Not the cluster |

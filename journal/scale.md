@@ -4,7 +4,7 @@
 
 Until these runs the system had run only as `zorvane dev`, with 3 writers on one machine. The target is 15 million events/s and 300
 writers. The machines were borrowed for about an hour at full size, so the order was 37 cores, 138 cores, then 884.
-[docs/scale.md](../docs/scale.md) has the results of the [last run](#forty-one-minutes-in-three-zones). This page has what broke, and the guesses that were wrong.
+The [last run](#forty-one-minutes-in-three-zones) has [its figures](#the-figures-of-that-run) below. This page has what broke, and the guesses that were wrong.
 
 ## What broke
 

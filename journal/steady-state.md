@@ -3,7 +3,7 @@
 ## Problem
 
 No run had lasted over 14 minutes, so none had reached the half-hour merge, the daily merge or retention under load. The metadata of
-30 days had been loaded only into one idle process. [docs/scale.md](../docs/scale.md) has the results. All runs here are single ones.
+30 days had been loaded only into one idle process. [long-histories.md](long-histories.md) has the results. All runs here are single ones.
 
 ## Scaling the schedule
 
