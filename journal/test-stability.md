@@ -180,3 +180,10 @@ The test now allows as many records outside the reservation as the gateways coun
 
 The late trim loses nothing. A trim needs a sync of the change log, so a restore with the whole log has its commit, and one without it waits for `TrimTimeout` and inspects again.
 The comment of the scan had claimed that nothing is trimmed before a restore is finished, which holds only for trims that the restored store allows.
+
+## Tests that count hedges and refusals
+
+`TestSlowQueueLeaderIsAvoided` failed once, at a load average above 100 on 32 cores: 223 hedges for 1,088 requests, with an ingest p99 of 640 ms. An append is hedged when it is 80 ms late, so starved cores probably caused hedges
+of the healthy leaders too. It and `TestScanDoesNotKeepTheStoreThrottling` now run with the latency tests, after the other jobs. Their bounds are unchanged.
+
+Two browser tests had races. A wait failed when the redirect to the identity provider replaced the document during its evaluation. And the object store could be stopped before a new tenant's document key existed.
