@@ -6,7 +6,7 @@ The other tests were written by those who wrote the code, and share its assumpti
 had not read `internal/`, `cmd/` or any other test. Its inputs were the four promises, the API contract, the README, `docs/`
 and the binary. The result is `test/promises`, whose package comment has the commands.
 
-The [eighth round](#eighth-round) is the newest, and has the evidence for each promise on one machine. The [fifth](#fifth-round) checked `030490b` with the most procedures. The [sixth](#sixth-round) is one history and a review of two commits, and the [seventh](#seventh-round) covers zones and upgrades on separate machines. The first four followed that rule. The [third](#third-round) checked `16f5c46` and the [fourth](#fourth-round) `dd18e6f`, and each has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
+The [ninth round](#ninth-round) is the newest. The [eighth](#eighth-round) has the evidence for each promise on one machine. The [fifth](#fifth-round) checked `030490b` with the most procedures. The [sixth](#sixth-round) is one history and a review of two commits, and the [seventh](#seventh-round) covers zones and upgrades on separate machines. The first four followed that rule. The [third](#third-round) checked `16f5c46` and the [fourth](#fourth-round) `dd18e6f`, and each has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
 had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results outside those sections are for `b3905ca`**
 unless a row names another commit or the first round. Checks without a test name were one-off scripts, which are not in the repository.
 
@@ -606,3 +606,64 @@ are in [library-review.md](library-review.md).
 
 It also read the fault tests that were changed after a failure. Two changes were weaker: the soak did not report the
 freshness of requests sent during a recovery, and the final check repeated a query that timed out. Both were [undone](fault-testing.md#overload).
+
+## Ninth round
+
+**The last record is of `360c859e`. The four promises held as far as they were checked, and one promise of the alerts did not (finding 52).**
+
+A recorder and a checker in Python, which share no code with the product and are not in the repository, ran 27 to 29 nodes in three zones on one machine.
+The deduplication window was 20 s, files were sealed after 5 s, and the intervals of compaction, backups and erasure were a few seconds to a minute.
+Seventeen tenants sent requests with and without keys, times and event IDs, inline and through the bulk path. Requests were repeated at once, concurrently, regrouped,
+and minutes later. Four tenants deleted events and sent them again, and one exceeded its quota. Another had 140 days of files with a token index. The webhook refused a tenth of its messages.
+
+### Faults
+
+| history | faults, in order |
+|---|---|
+| A, with the latency of S3 | A zone dead for 31 s, then a second queue node and metastore member restarted, and the third ones emptied. Two of five queue nodes dead for over 50 s with uncommitted records. A restore after the loss of every metastore disk. A zone's disks emptied, and the zone killed again during its repair. A zone cut off, then in one direction. Every process killed. Two disks rolled back while their peers were frozen |
+| B, with a hostile object store | The same exclusion, with the zone cut off. A zone frozen for 30 s. No metastore quorum for 28 s, with restarts. Every object store frozen for 35 s. A restore beside frozen nodes. Four random network splits. Six rounds of random kills and pauses |
+
+Most faults ended with a kill of further nodes during the recovery.
+
+### Promises
+
+| promise | evidence in A; in B | result |
+|---|---|---|
+| 1. An acknowledged event is stored once, in answers and in the files as DuckDB reads them. A refused one is not stored | 193,494; 231,033 events | Held |
+| An identical retry is dropped, also after the window | 989; 1,337 attempts that were over 30 s old | Held |
+| An event ID is stored once, also while its partition has no quorum | 1,765; 2,111 regrouped requests. Only A lost such a quorum | Held |
+| 2. A request is visible whole, snapshots only grow, and `lag_seconds` and `wait_for_ingest` are true | 1,476; 1,214 reads of each request's events | Held |
+| Panels from time slices equal the record | 1,039; 727 panels, of which 611; 420 had one possible answer, and the others two bounds | Held |
+| The token index and sealed manifests change no answer | 409; 266 ID searches, of which 395; 259 opened under 40 files. Over 100 reads of manifests in each | Held |
+| A tail returns each event once, or fails | 45,603; 55,951 events. Four cursors expired in each | Held |
+| 3. A throttle has `Retry-After`, and stores nothing | 450; 452 replies | Held |
+| 3. Other tenants' latency and freshness | An ingest p99 of 239; 278 ms in the 10 s before the first fault, at a low load | Not checked under a spike |
+| 4. Without a metastore quorum, ingest continues and only stale queries are answered | 1,902 requests and 7 stale answers in B | Held |
+| After 30 s without one member, another can restart, also with an empty disk | A query with `wait_for_ingest` succeeded 2.7 to 6.6 s after each of four restarts | Held |
+| Deleted events never return, and each deletion becomes `erased` | 33; 29 deletions of 5,874; 5,015 events, and 135; 176 regrouped resends | Held |
+| A redacted value is never returned | Four tenants, at the end | Held |
+| Usage equals the stored and the deleted events, across a restore | Every tenant at the end, and an upper bound in 41; 30 listings | Held |
+| No alert fires or resolves falsely | 153; 243 messages | Held |
+| Each firing and each resolution is delivered at least once | 68; 99 instances | **Broken for one in B** |
+| The data of 0.1.0 and 0.2.0 opens whole, and the upgrade from 0.2.0 is rolling | `TestDataOfEachReleaseOpensWhole` and `TestRollingUpgradeFromThePreviousReleaseUnderLoad` | Passed |
+
+`zorvane status` and `zorvane verify --depth decode` succeeded after both histories.
+
+| | finding | state |
+|---|---|---|
+| 52 | A rule caught up after a restore, so an instance fired and was resolved at once. The webhook refused its firing, and 5 s later the tenant deleted events of another table. Neither the firing nor the resolution was sent again. After any deletion, `settleHistory` omits a resolved instance that has no delivered message, because its labels could be deleted values. The manual did not state this exception | Open at `360c859e` |
+| 53 | In A, two queue nodes died seconds after two others had been added. All ingest got 503 `queue_unavailable` for about 33 s, although three were up. Nothing was lost | Seen once. The cause is not established |
+
+### Controls and mistakes
+
+The checker detected nine kinds of errors that were planted in a history, among them a loss and a duplicate. On real processes, it reported the loss after every queue disk was emptied,
+and the duplicates with the failpoint `disable/claims`.
+
+That last control at first reported no duplicate: the binary had been built without the tag `failpoints`. So the network partitions of five earlier histories, from `c5e07712` to `244efde7`,
+had had no effect. Those had 1.7 million events under the other faults, and no violation. The recorder now checks that the other zones report a cut-off writer as down.
+
+Two histories of `c4e3f66b` with real partitions had 599,787 events and no wrong answer. In one, the frozen zone's nodes ended with SIGHUP as the shell that had started them exited. Each node now has its own session.
+
+A search of all disks for the text of erased events found none, but in A and B it found none of the live events' text either, so it proves nothing.
+
+Not checked: separate machines, any load near the peak, heavy queries beside dashboards, clocks, full disks, revoked keys, retention, silences, Alertmanager, sign-in, and every protocol but Zorvane's own.
