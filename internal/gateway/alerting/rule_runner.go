@@ -217,11 +217,12 @@ func (r *ruleRunner) updateState(change func(s *State, deletionSnapshot int64)) 
 	defer r.updateMutex.Unlock()
 	t := r.tenant
 	t.mutex.Lock()
-	previous, deletionSnapshot := r.state, t.deletionSnapshot
+	previous, deletionSnapshot, silences := r.state, t.deletionSnapshot, t.silences
 	t.mutex.Unlock()
 	next := previous.clone()
 	change(&next, deletionSnapshot)
-	next.settleHistory(deletionSnapshot, r.tenant.GetTime().Add(-maxFinalDeliveryTime))
+	now := t.GetTime()
+	next.settleHistory(deletionSnapshot, now.Add(-maxFinalDeliveryTime), func(i *instance) bool { return isSilenced(silences, r.id, i, now) })
 	if r.isUnsaved || !next.isStoredAs(&previous) {
 		droppedCount := next.trim()
 		err := t.states.writeState(r.id, next.encode())

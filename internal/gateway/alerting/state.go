@@ -3,6 +3,7 @@ package alerting
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
@@ -68,6 +69,14 @@ func (i *instance) isUndelivered() bool {
 }
 
 func (i *instance) eraseEventData() { i.Fingerprint, i.Labels, i.Values = "", nil, nil }
+
+// anonymize removes the event data of i, but leaves it deliverable. The fingerprint of labels is event data, so a random one replaces it.
+func (i *instance) anonymize(deletionSnapshot int64) {
+	if len(i.Labels) > 0 {
+		i.Fingerprint = fmt.Sprintf("%016x", rand.Uint64())
+	}
+	i.Labels, i.Values, i.Snapshot = nil, nil, deletionSnapshot
+}
 
 func (i *instance) describe() api.AlertInstance {
 	return api.AlertInstance{
@@ -219,12 +228,20 @@ func (s *State) measureActive() (count, byteCount int) {
 
 // settleHistory ends the deliveries that have no destination, and removes the event data that was read before deletionSnapshot. Of that
 // data, it keeps only what the destination needs to resolve an instance that it was sent, and only for those that ended after keepAfter.
-func (s *State) settleHistory(deletionSnapshot int64, keepAfter time.Time) {
+// An instance that was not sent yet is still owed, without its event data.
+func (s *State) settleHistory(deletionSnapshot int64, keepAfter time.Time, isSilenced func(*instance) bool) {
 	for index := range s.Instances {
 		i := &s.Instances[index]
 		isDeleted := !i.isActive() && i.Snapshot < deletionSnapshot
-		if !i.isActive() && i.isUndelivered() && (!s.Notifier.hasDestination() || isDeleted && (i.Delivery == deliveredNothing || i.EndsAt.Before(keepAfter))) {
+		switch {
+		case i.isActive() || !i.isUndelivered():
+		case !s.Notifier.hasDestination() || isDeleted && i.Delivery == deliveredFiring && i.EndsAt.Before(keepAfter):
 			i.Delivery = deliveryOmitted
+		case isDeleted && isSilenced(i): // Without its labels, it would no longer match the silence.
+			i.Delivery = deliverySilenced
+		case isDeleted && i.Delivery == deliveredNothing:
+			i.anonymize(deletionSnapshot)
+			continue
 		}
 		if isDeleted && i.isUndelivered() {
 			i.Values = nil

@@ -165,6 +165,31 @@ func TestSilenceHoldsBackFiringsButNotTheResolutionOfADeliveredOne(t *testing.T)
 	require.Equal(t, []string{"long firing"}, runWindow(3, "long"))
 }
 
+func isNeverSilenced(*instance) bool { return false }
+
+func TestUnsentInstanceOutlastsADeletionWithoutItsEventData(t *testing.T) {
+	rule, state := newTestRule(), State{}
+	state.adoptRule(rule)
+	firing := newTestResult(rule, 1, "secret-1", "secret-2", "secret-silenced")
+	state.applyResult(rule, firing, getWindowEnd(0), 0)
+	state.applyResult(rule, newTestResult(rule, 1), getWindowEnd(1), 0)
+	settleHistory := func(deletionSnapshot int64) {
+		state.settleHistory(deletionSnapshot, getWindowEnd(1000), func(i *instance) bool { return i.Labels["service"] == "secret-silenced" })
+	}
+	settleHistory(2)
+	require.NotContains(t, string(state.encode()), "secret")
+	for _, original := range firing.rows {
+		require.NotContains(t, string(state.encode()), original.fingerprint)
+	}
+	fingerprint := state.Instances[0].Fingerprint
+	settleHistory(3)
+	require.Equal(t, fingerprint, state.Instances[0].Fingerprint, "a repeated notification keeps its key")
+	for _, expected := range [][]string{{" firing", " firing"}, {" resolved", " resolved"}, nil} {
+		require.Equal(t, expected, deliverNext(&state, nil, time.Time{}))
+		settleHistory(3)
+	}
+}
+
 func TestDeletionOfEventsErasesTheirLabels(t *testing.T) {
 	rule, state := newTestRule(), State{}
 	state.adoptRule(rule)
@@ -177,9 +202,10 @@ func TestDeletionOfEventsErasesTheirLabels(t *testing.T) {
 	require.NotContains(t, string(encodeJSON(state.DescribeInstances(rule, reader, nil, time.Time{}, ""))), "secret")
 
 	state.applyResult(rule, newTestResult(rule, 2, "kept"), getWindowEnd(3), 2)
-	state.settleHistory(2, time.Time{})
-	require.Equal(t, []string{"secret-sent resolved"}, deliverNext(&state, nil, time.Time{}))
-	state.settleHistory(2, time.Time{})
+	state.settleHistory(2, time.Time{}, isNeverSilenced)
+	require.NotContains(t, string(state.encode()), "secret-unsent")
+	require.Equal(t, []string{"secret-sent resolved", " firing"}, deliverNext(&state, nil, time.Time{}))
+	state.settleHistory(2, time.Time{}, isNeverSilenced)
 	require.NotContains(t, string(state.encode()), "secret")
 	require.Len(t, state.Instances, 4)
 	require.Equal(t, "kept", state.DescribeInstances(rule, reader, nil, time.Time{}, api.AlertResolved)[0].Labels["service"])
