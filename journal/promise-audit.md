@@ -651,7 +651,7 @@ Most faults ended with a kill of further nodes during the recovery.
 
 | | finding | state |
 |---|---|---|
-| 52 | A rule caught up after a restore, so an instance fired and was resolved at once. The webhook refused its firing, and 5 s later the tenant deleted events of another table. Neither the firing nor the resolution was sent again. After any deletion, `settleHistory` omits a resolved instance that has no delivered message, because its labels could be deleted values. The manual did not state this exception | Fixed afterwards. The instance is now delivered without labels and values, under a random fingerprint. Keeping its labels would have sent deleted values after the deletion's reply |
+| 52 | A rule caught up after a restore, so an instance fired and was resolved at once. The webhook refused its firing, and 5 s later the tenant deleted events of another table. Neither the firing nor the resolution was sent again. After any deletion, `settleHistory` omits a resolved instance that has no delivered message, because its labels could be deleted values. The manual did not state this exception | Fixed afterwards. The instance is now delivered without labels and values, under a random fingerprint. Keeping its labels would have sent deleted values after the deletion's reply. At first it had no label of its own, and its resolution ended a firing instance with a NULL group key at an Alertmanager. It now has the rule's labels and `zorvane_erased` |
 | 53 | In A, two queue nodes died seconds after two others had been added. All ingest got 503 `queue_unavailable` for about 33 s, although three were up. Nothing was lost | Seen once. The cause is not established |
 
 ### Controls and mistakes

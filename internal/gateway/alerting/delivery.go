@@ -251,6 +251,10 @@ func (r *ruleRunner) buildAlert(to notifier, step notification) notify.Alert {
 	if to.Description != "" {
 		alert.Annotations["description"] = to.Description
 	}
+	if len(step.Labels) == 0 && step.Fingerprint != computeFingerprint(r.tenant.ref.ID, r.id, nil) { // The instance is anonymized.
+		maps.Copy(alert.Labels, to.Labels)
+		alert.Labels[erasedLabel] = step.Fingerprint
+	}
 	maps.Copy(alert.Labels, step.Labels)
 	maps.Copy(alert.Annotations, step.Values)
 	if step.outcome == deliveredResolution {

@@ -20,6 +20,8 @@ import (
 const (
 	nameLabel   = "alertname"
 	tenantLabel = "zorvane_tenant"
+	// erasedLabel has the random fingerprint of an anonymized instance. An Alertmanager tells alerts apart only by their labels.
+	erasedLabel = "zorvane_erased"
 )
 
 const (
@@ -87,7 +89,7 @@ func (r *Rule) checkNames(columns []string) error {
 	if len(columns) > maxColumnCount || len(r.Labels) > maxLabelCount {
 		return fmt.Errorf("the rule has %d columns and %d labels: the limits are %d and %d", len(columns), len(r.Labels), maxColumnCount, maxLabelCount)
 	}
-	earlierNames := map[string]string{nameLabel: nameLabel, tenantLabel: tenantLabel}
+	earlierNames := map[string]string{nameLabel: nameLabel, tenantLabel: tenantLabel, erasedLabel: erasedLabel}
 	for _, name := range slices.Concat(columns, slices.Sorted(maps.Keys(r.Labels))) {
 		converted := name
 		if r.Alertmanager != "" {

@@ -90,6 +90,8 @@ type notifier struct {
 	Title       string `json:"title"`
 	Description string `json:"description,omitempty"`
 	ExternalURL string `json:"external_url"`
+	// Labels are the rule's own, which are not event data.
+	Labels map[string]string `json:"labels,omitempty"`
 	api.AlertDestination
 }
 
@@ -150,7 +152,7 @@ func (s *State) adoptRule(rule *Rule) {
 			i.Delivery = deliveredNothing
 		}
 	}
-	s.Notifier = notifier{Title: rule.Title, Description: rule.Description, ExternalURL: rule.ExternalURL, AlertDestination: rule.AlertDestination}
+	s.Notifier = notifier{Title: rule.Title, Description: rule.Description, ExternalURL: rule.ExternalURL, Labels: rule.Labels, AlertDestination: rule.AlertDestination}
 }
 
 func (s *State) resolveAll(now time.Time) { s.applyResult(&Rule{}, &result{}, now, 0) }

@@ -190,6 +190,26 @@ func TestUnsentInstanceOutlastsADeletionWithoutItsEventData(t *testing.T) {
 	}
 }
 
+// An Alertmanager identifies an alert by its labels, so with equal ones, the resolution of one instance would end another.
+func TestAnonymizedInstancesAreSentWithDistinctLabels(t *testing.T) {
+	for _, ruleLabels := range []map[string]string{nil, {"severity": "page"}} {
+		rule, state := newTestRule(), State{}
+		rule.Labels = ruleLabels
+		state.adoptRule(rule)
+		state.applyResult(rule, newTestResult(rule, 1, "", "secret-1", "secret-2"), getWindowEnd(0), 0)
+		state.applyResult(rule, newTestResult(rule, 2, ""), getWindowEnd(1), 2)
+		state.settleHistory(2, time.Time{}, isNeverSilenced)
+		runner, labelSets := &ruleRunner{id: rule.ID, tenant: &tenantRunner{ref: tenant.Ref{ID: "acme"}}}, map[string]bool{}
+		for _, step := range state.planNotifications(rule.ID, nil, time.Time{}, false) {
+			labels := runner.buildAlert(state.Notifier, step).Labels
+			require.Equal(t, ruleLabels["severity"], labels["severity"])
+			require.Equal(t, step.isActive(), labels["zorvane_erased"] == "")
+			labelSets[fmt.Sprint(labels)] = true
+		}
+		require.Len(t, labelSets, 3)
+	}
+}
+
 func TestDeletionOfEventsErasesTheirLabels(t *testing.T) {
 	rule, state := newTestRule(), State{}
 	state.adoptRule(rule)
