@@ -187,3 +187,5 @@ The comment of the scan had claimed that nothing is trimmed before a restore is 
 of the healthy leaders too. It and `TestScanDoesNotKeepTheStoreThrottling` now run with the latency tests, after the other jobs. Their bounds are unchanged.
 
 Two browser tests had races. A wait failed when the redirect to the identity provider replaced the document during its evaluation. And the object store could be stopped before a new tenant's document key existed.
+
+`TestObjectStoresWipedInTurnLoseNothing` failed in a run that crossed a full hour, with 14 lost objects in place of 13. By reading, the usage pack of the ended hour is the fourteenth. The test now allows it, but only near a full hour.

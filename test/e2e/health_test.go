@@ -62,6 +62,7 @@ func isNodeReady(cluster *devclustertest.Cluster, name string) bool {
 
 func TestObjectStoresWipedInTurnLoseNothing(t *testing.T) {
 	t.Parallel()
+	startHour := time.Now().Truncate(time.Hour)
 	cluster := devclustertest.Start(t, devclustertest.Options{
 		Arguments: []string{"--object-stores", "3"}, Environment: []string{"ZORVANE_FLUSH_INTERVAL=100ms", "ZORVANE_COMPACTION_INTERVAL=1h"},
 	})
@@ -91,8 +92,12 @@ func TestObjectStoresWipedInTurnLoseNothing(t *testing.T) {
 	waitForLogCount(t, c, api.ReadOptions{NoCache: true, NoReadCache: true}, fmt.Sprint(packCount))
 
 	wipeNodes(t, cluster, names...)
-	// One more pack has the tenant's document key.
-	waitForStatusFailure(t, cluster, fmt.Sprint(packCount+1, " objects are lost"))
+	// One more pack has the tenant's document key. The controller writes the current hour's usage again, but not that of an ended hour.
+	lostCountPattern := fmt.Sprint(packCount + 1)
+	if time.Since(startHour)+devclustertest.Timeout >= time.Hour {
+		lostCountPattern = fmt.Sprintf("(%d|%d)", packCount+1, packCount+2)
+	}
+	waitForStatusFailure(t, cluster, lostCountPattern+" objects are lost")
 	require.False(t, isNodeReady(cluster, names[0]) && isNodeReady(cluster, names[1]))
 }
 
