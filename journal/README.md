@@ -119,6 +119,8 @@ when they were written. The [manual](../README.md) describes the present.
 ## Performance and scale
 
 - [baseline](baseline.md): the first version that ran the main job.
+- [release-measurements](release-measurements.md): the runs behind the published figures.
+- [earlier-figures](earlier-figures.md): figures of earlier commits, most of which were not repeated.
 - [ingest-speed](ingest-speed.md): CPU time for each ingested event.
 - [ingest-density](ingest-density.md): why that is higher on separate machines.
 - [ingest-kernels](ingest-kernels.md): vector instructions for ingest.

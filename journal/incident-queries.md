@@ -3,7 +3,7 @@
 **Problem.** The nine reference queries repeated their literals, and so hid what a first lookup costs. On Kubernetes logs with a new pod, word or UUID in each query,
 `cda77a7` took 2.4 times the better peer's CPU and 7.3 times its wall time, with a worst query of 69. [Clustering](clustering.md) alone gave 1.7 and 4.9, with a worst of 16.
 
-**Method.** `zorvane bench --queries incident`, as in [performance.md](../docs/performance.md#queries), first with `7054363`. Single changes were measured on 4 million events on a busy machine, one run each,
+**Method.** `zorvane bench --queries incident`, as in [the earlier figures](earlier-figures.md#queries), first with `7054363`. Single changes were measured on 4 million events on a busy machine, one run each,
 so only large differences of CPU count. A first version took VictoriaLogs' CPU from its metrics, less its idle use, and got negative times; it now reads the process's clock.
 
 ## The least work
@@ -295,7 +295,7 @@ A reference aggregation took 39 ns per row of the workers' CPU cold, and 20 warm
 
 ## The comparison by query
 
-The runs of [performance.md](../docs/performance.md#beside-duckdb-and-victorialogs), as geometric means. The first run is of `33de61e`, and the second also writes new pages first. CPU ms / wall ms:
+The runs of [the earlier figures](earlier-figures.md#beside-duckdb-and-victorialogs), as geometric means. The first run is of `33de61e`, and the second also writes new pages first. CPU ms / wall ms:
 
 | query | uncompacted, cold | uncompacted, warm | cold | warm | DuckDB | VictoriaLogs | warm ratio |
 |---|---|---|---|---|---|---|---|

@@ -4,12 +4,12 @@
 
 The full-size cluster took 9.6 CPU-s per million events, and one machine 5.3. The targets were 5 and 3.5, a seventh of VictoriaLogs' CPU, a quarter of it
 for requests of 1 and 10 events, and a freshness p99 of 3 s. **Every CPU target was missed, and the total is about 5% above that of `cda77a7` on separate machines.** On one machine the ranges overlap at saturation, and the medians are 8-13% higher at moderate rates. The queue became
-a fifth cheaper, and other changes of the same release cost more than that. docs/performance.md has the figures and the machines.
+a fifth cheaper, and other changes of the same release cost more than that. earlier-figures.md has the figures and the machines.
 A [fourth pass](#a-fourth-pass) took about 8% off at moderate rates on one machine, where no difference from `cda77a7` is now established.
 
 ## Method
 
-The table of separate machines in [docs/performance.md](../docs/performance.md#ingest) compares `4cb123b` with the release `cda77a7`. Two drivers sent the load. Two gateways, a compactor and a query worker had
+The table of separate machines in [the earlier figures](earlier-figures.md#ingest) compares `4cb123b` with the release `cda77a7`. Two drivers sent the load. Two gateways, a compactor and a query worker had
 4 cores each. Four queue nodes, two writers, two object stores and three machines for the other roles had 2 each, on a tunnelled network. In the sparse layout freshness p99 was 2.5 s against 6.7.
 Kubernetes logs took 14.3 s per million in one run of 30 s at 300,000 events/s.
 

@@ -75,7 +75,7 @@ They are calculated, for 32 cores that do nothing else.
 
 - **First load.** An earlier count for 144 dashboards with these windows at this rate was 29 billion row scans. Our cheapest aggregation reads 57 million rows per CPU-second,
   which gives 510 CPU-s, or 16 s. If a dashboard's panels shared one pass, the 10 billion events would take 6 s. The workers used about 1,400 CPU-s in the first 80 s of runs 2 and 3.
-- **Scans.** The rows, over the engine's [rates when alone](../docs/performance.md#large-scans-groupings-and-joins) of 57, 20 and 37 million per CPU-second. These limits thus assume today's kernels.
+- **Scans.** The rows, over the engine's [rates when alone](earlier-figures.md#large-scans-groupings-and-joins) of 57, 20 and 37 million per CPU-second. These limits thus assume today's kernels.
 - **Ingest.** The sum of the best measured decompression (0.25), JSON scan (0.21), record encoding (0.19), system calls (0.05) and final zstd (0.31), and an estimate for copies (0.1), on a 2.1 GHz Xeon.
 
 ## What requests waited for
