@@ -102,8 +102,8 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 	s.mutex.Lock()
 	t := s.getTenantLocked(owner)
-	if listed := s.directory[owner.Ref()]; len(listed) > 0 && t.loaded == nil && !slices.Contains(t.knownNames, listed[0].Name) {
-		t.addKnownNames(listed[0].Name)
+	if unread, exists := s.findUnreadCheckpointLocked(t); exists && t.loaded == nil {
+		t.addKnownNames(unread.Name)
 		t.loaded = make(chan struct{})
 		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner)
 	}
@@ -198,7 +198,7 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 	usesCheckpoints := s.UsesCheckpoints()
 	s.mutex.Lock()
 	for owner, t := range s.tenants {
-		for t.byUse.Len() > 0 && time.Since(t.byUse.Front().Value.(*window).usedAt) > checkpoint.MaxAge {
+		for t.byUse.Len() > 0 && s.isUnusedLocked(t.byUse.Front().Value.(*window)) {
 			s.removeWindowLocked(t.byUse.Front().Value.(*window))
 		}
 		if age := time.Since(t.writtenAt); t.byUse.Len() == 0 && t.loaded == nil {
@@ -216,6 +216,25 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		s.Logger.Warn("write of checkpoint failed; another worker would scan the tenant's repeated queries again", "error", err)
 	}
+}
+
+// isUnusedLocked reports whether to drop w. Under memory pressure, that includes an idle window, and one that has had no query since
+// another worker wrote a checkpoint: the tenant's next query would load that in its place.
+func (s *Store) isUnusedLocked(w *window) bool {
+	age := time.Since(w.usedAt)
+	if s.size < s.getPressureThreshold() || len(w.lock) > 0 || age > checkpoint.MaxAge {
+		return age > checkpoint.MaxAge
+	}
+	unread, exists := s.findUnreadCheckpointLocked(w.owner)
+	return age > idleAge || exists && unread.CreatedAt.After(w.usedAt)
+}
+
+// findUnreadCheckpointLocked returns the newest checkpoint of t in the directory, unless this worker has read or written it.
+func (s *Store) findUnreadCheckpointLocked(t *tenantWindows) (object checkpoint.Object, exists bool) {
+	if listed := s.directory[t.tenant.Ref()]; len(listed) > 0 && !slices.Contains(t.knownNames, listed[0].Name) {
+		return listed[0], true
+	}
+	return object, false
 }
 
 func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err error) {

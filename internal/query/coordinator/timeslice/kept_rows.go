@@ -64,11 +64,17 @@ func (s *sliceSet) withoutKeptRows() *sliceSet {
 }
 
 // getKeptRowLimitLocked returns the number of the table's rows whose matches w may keep at once. Kept rows use only the capacity that
-// slices leave, and once that is short, tenants share it equally.
+// slices leave. Under memory pressure, it is divided equally among this worker's own tenants with sliding windows, and then among those windows.
 func (s *Store) getKeptRowLimitLocked(w *window) float64 {
 	budget := s.capacity / rowBudgetDivisor
-	if limit := s.capacity / 4 * 3; s.size >= limit {
-		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(len(s.tenants)*w.owner.byUse.Len(), 1)))
+	if limit := s.getPressureThreshold(); s.size >= limit {
+		tenantCount := 0
+		for _, t := range s.tenants {
+			if t.slidingCount > 0 && !t.isFallback {
+				tenantCount++
+			}
+		}
+		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(tenantCount, 1)*max(w.owner.slidingCount, 1)))
 	}
 	return float64(budget) / max(w.bytesPerRow, minBytesPerRow)
 }

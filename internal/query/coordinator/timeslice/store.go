@@ -83,7 +83,7 @@ type Dependencies struct {
 // Invariants:
 //  1. size is the sum of the windows' sizes, and at most capacity.
 //  2. Eviction first drops kept rows. It then takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
-//     Tenants with isFallback go before the others.
+//     Tenants with isFallback go before the others. From the pressure threshold on, Run drops unused windows, so that they do not displace kept rows.
 type Store struct {
 	Dependencies
 	capacity int64
@@ -112,6 +112,8 @@ type tenantWindows struct {
 	// abandonedCount is the number of running updates whose client has left.
 	abandonedCount int
 	divisionCount  int
+	// slidingCount is the number of windows with isSliding.
+	slidingCount int
 	// isFallback is OpenOptions.IsFallback of the last query. The windows are then copies, which get no checkpoint.
 	isFallback bool
 	checkpointState
@@ -126,6 +128,8 @@ type window struct {
 	usedAt time.Time
 	// isRepeated is set by the second query, or with isPanel if the first ran beside another of the same range.
 	isRepeated, isPanel bool
+	// isSliding is set by a query of a panel, or by one that advances the start.
+	isSliding bool
 	// firstQueryDone is closed when the first query ends. It is nil once there was another.
 	firstQueryDone <-chan struct{}
 	// mayBePanel is set if the first query could be a fill.
@@ -156,6 +160,9 @@ func (s *Store) GetSize() int64 {
 	defer s.mutex.Unlock()
 	return s.size
 }
+
+// getPressureThreshold returns the size from which the store is under memory pressure.
+func (s *Store) getPressureThreshold() int64 { return s.capacity / 4 * 3 }
 
 // Window is one query's use of a window.
 type Window struct {
@@ -210,6 +217,10 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, opt
 		t.byUse.MoveToBack(w.element)
 	}
 	opened := &Window{IsRepeated: w.isRepeated, IsBypassed: now.Before(w.bypassUntil), store: s, window: w, startMove: subtractSaturating(p.TimeRange.Min, w.bounds.Min)}
+	if !w.isSliding && (w.isPanel || opened.startMove > 0) {
+		w.isSliding = true
+		t.slidingCount++
+	}
 	w.bounds, w.usedAt = p.TimeRange, now
 	return opened
 }
@@ -294,7 +305,9 @@ func (s *Store) addWindowLocked(t *tenantWindows, key plan.CacheKey, bounds plan
 
 func (s *Store) removeWindowLocked(w *window) {
 	t := w.owner
-	t.byUse.Remove(w.element)
+	if t.byUse.Remove(w.element); w.isSliding {
+		t.slidingCount--
+	}
 	if t.plans[w.key] = slices.DeleteFunc(t.plans[w.key], func(other *window) bool { return other == w }); len(t.plans[w.key]) == 0 {
 		delete(t.plans, w.key)
 	}
