@@ -133,3 +133,42 @@ Queries of one window take its lock in turn. Without a metastore quorum, each st
 
 An update that cannot establish the snapshot now fails the strict queries that already waited when it started, since each would have seen the same. Failing those that arrived later too would refuse them without their 3.5 s.
 So the lock is free after two updates. A burst of 400 then ended within 9.5 s, in one run.
+
+## Kept rows under memory pressure
+
+In 28 minutes at [a quarter of the full size](quarter-size.md), refreshes scanned 11 million rows a second at first and 185 million at the end, for 1 million new ones. The 7-day panels reached 2,929 rows per new row.
+The guess was that divisions came late. But from 200 s on, 40 to 80 of them ended each second, and under 2% were cancelled.
+
+The slices of every worker stayed at three quarters of their capacity, 805 MB, or above. From there on, a window's budget for kept rows was the rest of those 805 MB after all slices, divided by all tenants and by all windows of its own.
+With less than 30 s of rows it keeps none, and each refresh scans the row groups at its start. That calculation counted windows that stay for 12 hours and have no use for kept rows:
+
+- Copies on fallback coordinators, which loaded about 12 checkpoints a second. New workers began with 310-430 MB. For a minute they loaded 1 or 2 a second, and the 7-day panels fell to 5 rows per new row.
+- One window for each single query, such as a freshness probe.
+- Idle windows, which were evicted only after all kept rows. So closed dashboards alone would fill a store in time.
+
+The metrics do not separate these three, and their shares are unknown. The extra scans probably caused more fallbacks in turn.
+
+| option | outcome |
+|---|---|
+| An equal share at all times | By calculation, large tenants lose their kept rows in a store with free memory |
+| Evicting fallback copies before kept rows | Rejected on paper: after the loss of a zone, those are the windows in use |
+| **Only sliding windows of own tenants count. Under pressure, idle windows and those older than another worker's checkpoint are dropped** | Built. The next query would have loaded that checkpoint anyway. A dashboard that returns after 330 s may fill again |
+
+    ZORVANE_CACHE_MIB=80 ZORVANE_BLOCK_CACHE_MIB=64 ZORVANE_TOKEN_INDEX=false zorvane dev --gateways 1 --writers 1
+    zorvane bench --tenants 30 --dashboards 30 --rate 9000 --windows mixed --late-fraction 0.002 --history-events 3000000 \
+        --duration 480s --freshness-probes 5 --report-interval 30s --no-compact --seed 1
+
+Every 4 s, one of the three workers was paused for 0.8 s, to cause fallbacks. Both builds ran side by side on 8 CPUs of a busy machine, **once**. The driver checked every answer.
+The first column had a cache of 400 MiB, of whose share the slices used under a third, and 2 probes a second. It stayed level for 11 minutes.
+
+| rows scanned per new row, at 60-240 s and 360-480 s | before, without pressure | before | after |
+|---|---|---|---|
+| All panels | 2.0, 2.0 | 72, 84 | 47, 31 |
+| Small tenants | 2.0, 2.0 | 56, 78 | 32, 5.4 |
+| Large tenants | 2.0, 2.1 | 94, 93 | **68, 66** |
+| 7 days | 1.3, 2.3 | 659, 436 | 333, 2.2 |
+
+With divisions and the first load, the workers scanned 1.84 billion rows before and 1.33 billion after, in about 450 s.
+
+**What remains.** A tenant whose rows of 30 s exceed its share, or 1/64 of the capacity, still scans its start at each refresh. Large tenants were 40% of the large run's rows at its end.
+Just below the threshold, the first window to ask still gets 6 minutes, so the store stays there. The change was not measured at the large size.
