@@ -65,6 +65,7 @@ func (s *sliceSet) withoutKeptRows() *sliceSet {
 
 // getKeptRowLimitLocked returns the number of the table's rows whose matches w may keep at once. Kept rows use only the capacity that
 // slices leave. Under memory pressure, it is divided equally among this worker's own tenants with sliding windows, and then among those windows.
+// A tenant's other windows divide one more such share.
 func (s *Store) getKeptRowLimitLocked(w *window) float64 {
 	budget := s.capacity / rowBudgetDivisor
 	if limit := s.getPressureThreshold(); s.size >= limit {
@@ -74,7 +75,11 @@ func (s *Store) getKeptRowLimitLocked(w *window) float64 {
 				tenantCount++
 			}
 		}
-		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(tenantCount, 1)*max(w.owner.slidingCount, 1)))
+		windowCount := w.owner.slidingCount
+		if !w.isSliding {
+			windowCount = w.owner.byUse.Len()
+		}
+		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(tenantCount, 1)*max(windowCount, 1)))
 	}
 	return float64(budget) / max(w.bytesPerRow, minBytesPerRow)
 }

@@ -115,3 +115,14 @@ func TestWindowsOlderThanAnotherWorkersCheckpointAreDroppedUnderMemoryPressure(t
 		}
 	})
 }
+
+func TestWindowsThatDoNotSlideDivideOneShareOfKeptRows(t *testing.T) {
+	const windowCount, freeBytes = 100, 100_000
+	s, owner := &Store{capacity: 64 << 20, keptRowBytes: freeBytes}, &tenantWindows{}
+	s.size = s.getPressureThreshold()
+	w := &window{owner: owner, bytesPerRow: 100}
+	for range windowCount {
+		owner.byUse.PushBack(w)
+	}
+	require.InDelta(t, freeBytes, windowCount*s.getKeptRowLimitLocked(w)*w.bytesPerRow, 1)
+}
