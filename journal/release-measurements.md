@@ -64,3 +64,8 @@ The three corpora ran at once, each on 8 cores. The other 8 loaded and indexed t
 
 These runs are worse than [the earlier ones](refusals.md#short-runs-on-one-busy-vm), and the method differs: blocks of 20 s instead of 10 s, background compaction, and a shared disk instead of a tmpfs.
 The capacity is that of 15 s, not of 3 minutes. No older build ran beside them, so they do not show whether the code became worse.
+
+## Beside VictoriaLogs
+
+Three runs of `d4ce10ca` and VictoriaLogs v1.52.5, with the reference load of 800,000 events/s and 100 dashboards, on a VM with 32 cores. Its host withheld 270, 240 and 410 CPU-s during them, and a few short tests ran beside the first.
+Zorvane took 7.68, 7.60 and 7.34 CPU-s per million events, and VictoriaLogs 29.6, 31.3 and 35.0. The ratios of 3.9, 4.1 and 4.8 are below the earlier 4.8 to 5.6, which were from a quieter VM.
