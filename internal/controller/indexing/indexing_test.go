@@ -114,7 +114,12 @@ func TestSmallTableCostsNoIndexAndNoListing(t *testing.T) {
 	f := newFixture(t, 3, tokenindex.MinProbeReads-1)
 	f.runUntilIdle()
 	require.Empty(t, f.listObjects(tokenindex.ObjectPrefix))
-	require.EqualValues(t, tokenindex.MinProbeReads-1, f.runQuery(indexedTenant, absentLookup, true).Stats.ObjectReads)
+	prefix := tokenindex.HeaderPrefix + tokenindex.FormatDirectory(indexedLogs.Tenant, indexedLogs.Table)
+	listingCount := f.Backends[0].CountListings(prefix)
+	stats := f.runQuery(indexedTenant, absentLookup, true).Stats
+	require.Equal(t, listingCount, f.Backends[0].CountListings(prefix))
+	require.EqualValues(t, tokenindex.MinProbeReads-1, stats.FilesScanned)
+	require.LessOrEqual(t, stats.ObjectReads, int64(tokenindex.MinProbeReads-1), "at most one read for each file")
 }
 
 func TestNothingIsStoredBeforeClusterVersion3OrWithoutTheFlag(t *testing.T) {

@@ -38,7 +38,8 @@ func (c *testCluster) fillShare(owner tenant.Ref) (savedCount int) {
 		if err = c.putDashboard(owner, fmt.Sprint(savedCount), 0, 60_000); err == nil {
 			savedCount++
 		}
-		return err != nil && !apierror.HasCode(err, "write_share_exceeded")
+		// A save that takes longer than the store's history retention gets revision_compacted, which a client repeats.
+		return err != nil && !apierror.HasCode(err, "write_share_exceeded") && !apierror.HasCode(err, "revision_compacted")
 	})
 	require.True(c.t, apierror.HasCode(err, "space_share_exceeded"), "%v", err)
 	return savedCount
