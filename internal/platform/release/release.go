@@ -8,14 +8,17 @@ import (
 	"runtime/debug"
 )
 
-// A release serves the newest cluster version of the previous release, and at most one more.
+// A release serves the newest cluster version of the previous release, and adds at most one.
 const (
 	MinClusterVersion = 2
-	MaxClusterVersion = 3
+	MaxClusterVersion = 4
 )
 
 // ClusterVersion3 is the first cluster version at which nodes may produce what the release of version 2 cannot read.
 const ClusterVersion3 = 3
+
+// ClusterVersion4 is the first cluster version at which nodes may produce what the release of version 3 cannot read.
+const ClusterVersion4 = 4
 
 // name is set by the release script.
 var name string
