@@ -213,7 +213,7 @@ func (r *redaction) redactNumberColumn(column *batch.Column) (rest batch.Column,
 			buffer = strconv.AppendFloat(buffer[:0], column.Floats[index], 'f', -1, 64)
 		}
 		if redacted := r.redactText(value.ViewString(buffer)); redacted != string(buffer) {
-			texts = append(texts, textValue{row, redacted})
+			texts = append(texts, textValue{row, strings.Clone(redacted)}) // redacted can be a suffix of buffer.
 		}
 	}
 	rest = batch.Column{Name: column.Name, Kind: column.Kind}
