@@ -97,6 +97,9 @@ func (r *run) uploadEvents() error {
 		r.SkippedEvents.Add(r.skippedCount)
 		close(r.startSender())
 		r.sender.Wait()
+		for unsent := range r.chunks {
+			r.UnacknowledgedEvents.Add(int64(len(unsent.events)))
+		}
 	}
 	if cause := cmp.Or(context.Cause(r.ctx), context.Cause(r.interruptCtx)); cause != nil || err == nil {
 		return cause
@@ -243,12 +246,20 @@ func (r *run) addEvent(next eventreader.Event) {
 	}
 }
 
+// flushChunk passes the pending chunk to sendChunks. It discards a chunk only after r.ctx has ended, and then also every later one,
+// whose prefix would record the discarded text as sent.
 func (r *run) flushChunk() {
-	if c := r.pending; len(c.events) > 0 {
-		c.sent, r.pending = r.text.hashTo(c.sent.Length), &chunk{body: make([]byte, 0, len(c.body))}
+	c := r.pending
+	if len(c.events) == 0 {
+		return
+	}
+	c.sent, r.pending = r.text.hashTo(c.sent.Length), &chunk{body: make([]byte, 0, len(c.body))}
+	if r.ctx.Err() == nil { // A select with two ready cases chooses at random.
 		select {
 		case r.startSender() <- c:
+			return
 		case <-r.ctx.Done():
 		}
 	}
+	r.UnacknowledgedEvents.Add(int64(len(c.events)))
 }

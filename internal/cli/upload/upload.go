@@ -68,7 +68,7 @@ type Uploader struct {
 	StoredEvents, SkippedEvents, ReadBytes atomic.Int64
 	// UntimedEvents counts the StoredEvents that have the time of receipt.
 	UntimedEvents atomic.Int64
-	// UnacknowledgedEvents counts the events of requests that were built and have no acknowledgement.
+	// UnacknowledgedEvents counts the events that were read and have no acknowledgement.
 	UnacknowledgedEvents atomic.Int64
 
 	config     Config
