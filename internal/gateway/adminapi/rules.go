@@ -57,7 +57,7 @@ func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Calle
 	}
 	if err := a.Meters.GetOrCreate(caller.Tenant).RunListing(r.Context(), func() (int, error) {
 		start := time.Now()
-		_, err := rules.Compile(list)
+		err := rules.Validate(list)
 		return int(time.Since(start).Microseconds()) * listingBytesPerCompileMicrosecond, err
 	}); err != nil {
 		return err

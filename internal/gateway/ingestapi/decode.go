@@ -132,7 +132,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		return nil, err
 	}
 	defer result.Release()
-	ruleOutcome, err := request.evaluateRules(result.Batch, options)
+	ruleOutcome, err := request.evaluateRules(result, options)
 	if err != nil {
 		return nil, err
 	}

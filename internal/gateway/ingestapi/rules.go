@@ -31,12 +31,13 @@ type ruleOutcome struct {
 }
 
 // evaluateRules runs within the stopwatch of the decode, so its time is charged to the tenant, and its goroutine keeps its thread.
-func (r *ingestRequest) evaluateRules(events *batch.Batch, options protocol.Options) (outcome ruleOutcome, err error) {
+func (r *ingestRequest) evaluateRules(result *protocol.Result, options protocol.Options) (outcome ruleOutcome, err error) {
 	if r.rules == nil {
-		return ruleOutcome{redacted: events}, nil
+		return ruleOutcome{redacted: result.Batch}, nil
 	}
 	startTime := cputime.ReadThreadTime()
-	outcome.redacted, outcome.dropped, err = r.rules.Apply(options.Table, events, rules.Limits{MaxAddedBytes: options.MaxBatchBytes, Yield: func() error {
+	input := rules.Input{Table: options.Table, Events: result.Batch, RenamePrefixes: result.RenamePrefixes}
+	outcome.redacted, outcome.dropped, err = r.rules.Apply(input, rules.Limits{MaxAddedBytes: options.MaxBatchBytes, Yield: func() error {
 		switch elapsed := cputime.ReadThreadTime() - startTime; {
 		case elapsed > maxRuleTime:
 			return errRulesTooSlow

@@ -2,15 +2,14 @@ package rules
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -22,16 +21,13 @@ const numberCharacters = "0123456789.-"
 // redaction is one redact rule on its way through one batch.
 type redaction struct {
 	*rule
-	meter *function.Meter
+	input *Input
+	// getSentRows describes input.Events.
+	getSentRows func() rowsByName
+	meter       *function.Meter
 	// selected has the rows that the rule's search matches, and dropped those that need no redaction.
 	selected, dropped batch.RowSet
 	remainingBytes    *int
-}
-
-// textValue is the text of a column in one row.
-type textValue struct {
-	row  uint32
-	text string
 }
 
 func (r *redaction) isRowSelected(row uint32) bool {
@@ -39,83 +35,81 @@ func (r *redaction) isRowSelected(row uint32) bool {
 }
 
 // redactBatch returns events itself if the rule changes nothing.
+//
+// Invariant: the result for a row is the same in every batch that has the row.
 func (r *redaction) redactBatch(events *batch.Batch) *batch.Batch {
-	columns, isChanged := events.Columns, false
-	setColumn := func(index int, column batch.Column) {
-		if !isChanged {
-			columns, isChanged = slices.Clone(columns), true
-		}
-		columns[index] = column
-	}
-	redactedNumbers, newNames := map[string][]textValue{}, map[string]string{}
+	// columns is nil until a value changes.
+	var columns []batch.Column
+	hasRepeatedColumns := false
 	for index := range events.Columns {
-		column := &events.Columns[index]
-		redact := r.redactText
-		if column.Kind == batch.KindArray {
-			redact = r.redactArray
+		parts := r.redactColumn(&events.Columns[index])
+		switch {
+		case parts != nil && columns == nil:
+			columns = append(slices.Clone(events.Columns[:index]), parts...)
+		case parts != nil:
+			columns = append(columns, parts...)
+		case columns != nil:
+			columns = append(columns, events.Columns[index])
 		}
-		if r.Field == "" {
-			if name := r.redactText(column.Name); name != column.Name && slices.ContainsFunc(column.Rows, r.isRowSelected) {
-				newNames[column.Name] = name
-				setColumn(index, *column)
-			}
-		} else if memberPath, isNested := cutParentName(r.Field, column.Name); isNested && column.Kind == batch.KindArray {
-			redact = func(text string) string { return r.redactMembers(text, memberPath) }
-		} else if !isWithinField(column.Name, r.Field) {
-			continue
-		}
-		if column.Kind.HasDictionary() {
-			if redacted := r.redactTextColumn(column, redact); redacted != nil {
-				setColumn(index, *redacted)
-			}
-		} else if rest, texts := r.redactNumberColumn(column); texts != nil {
-			setColumn(index, rest)
-			redactedNumbers[column.Name] = append(redactedNumbers[column.Name], texts...)
+		hasRepeatedColumns = hasRepeatedColumns || parts != nil && !events.Columns[index].Kind.HasDictionary()
+	}
+	isChanged := columns != nil
+	if !isChanged {
+		columns = events.Columns
+	}
+	if r.Field == "" {
+		if renamed := r.redactNames(columns); renamed != nil {
+			columns, isChanged, hasRepeatedColumns = renamed, true, true
 		}
 	}
 	if !isChanged {
 		return events
+	} else if hasRepeatedColumns {
+		columns = r.mergeColumns(columns)
 	}
-	columns = slices.DeleteFunc(addStrings(columns, redactedNumbers), func(column batch.Column) bool { return len(column.Rows) == 0 })
-	renameColumns(columns, newNames)
 	return &batch.Batch{RowCount: events.RowCount, Times: events.Times, Columns: columns}
 }
 
-// cutParentName returns the part of name after parent and a dot.
-func cutParentName(name, parent string) (rest string, isNested bool) {
-	if rest, isNested = strings.CutPrefix(name, parent); !isNested {
-		return "", false
+// redactColumn returns the columns that replace column, or nil if no value changes.
+func (r *redaction) redactColumn(column *batch.Column) []batch.Column {
+	switch redact, isSelected := r.selectValues(column); {
+	case redact == nil:
+		return nil
+	case column.Kind.HasDictionary():
+		return r.redactTextColumn(column, redact, isSelected)
+	default:
+		return r.redactNumberColumn(column, isSelected)
 	}
-	return strings.CutPrefix(rest, ".")
-}
-
-// isWithinField reports whether name is field, or is nested in it.
-func isWithinField(name, field string) bool {
-	_, isNested := cutParentName(name, field)
-	return isNested || name == field
 }
 
 func (r *redaction) redactText(text string) string {
 	redacted, isValid := r.replacer.ReplaceMatches(r.meter, text)
-	if redacted != text {
-		if *r.remainingBytes -= len(redacted); !isValid || *r.remainingBytes < 0 {
-			vector.AbortOnError(batch.ErrTooLarge)
-		}
+	if !isValid {
+		vector.AbortOnError(batch.ErrTooLarge)
+	} else if redacted != text {
+		r.chargeBytes(len(redacted))
 	}
 	return redacted
 }
 
+func (r *redaction) chargeBytes(byteCount int) {
+	if *r.remainingBytes -= byteCount; *r.remainingBytes < 0 {
+		vector.AbortOnError(batch.ErrTooLarge)
+	}
+}
+
 // redactTextColumn returns nil if no value changes. It redacts each distinct value once.
-func (r *redaction) redactTextColumn(column *batch.Column, redact func(string) string) *batch.Column {
+func (r *redaction) redactTextColumn(column *batch.Column, redact func(string) string, isSelected func(row uint32) bool) []batch.Column {
 	data := value.ViewString(column.Dictionary.Data)
-	if r.meter.Charge(len(data) / 16); !r.replacer.MayMatchWithin(data) && (column.Kind == batch.KindString || !strings.Contains(data, `\`)) {
+	isJSON := column.Kind == batch.KindArray || strings.HasSuffix(column.Name, protocol.OverflowName)
+	if r.meter.Charge(len(data) / 16); !r.replacer.MayMatchWithin(data) && (!isJSON || !strings.Contains(data, `\`)) {
 		return nil
 	}
 	var changed map[uint32]string
 	var isVisited batch.RowSet
 	r.meter.Charge(2 * len(column.Codes))
 	for index, code := range column.Codes {
-		if isVisited.Contains(int(code)) || !r.isRowSelected(column.Rows[index]) {
+		if isVisited.Contains(int(code)) || !isSelected(column.Rows[index]) {
 			continue
 		}
 		isVisited.Add(int(code))
@@ -133,13 +127,13 @@ func (r *redaction) redactTextColumn(column *batch.Column, redact func(string) s
 	builder := batch.NewTextColumnBuilder(column.Name, column.Kind)
 	for index, code := range column.Codes {
 		text, isChanged := changed[code]
-		if !isChanged || !r.isRowSelected(column.Rows[index]) {
+		if !isChanged || !isSelected(column.Rows[index]) {
 			text = value.ViewString(column.Dictionary.Value(code))
 		}
 		builder.AddValue(column.Rows[index], text)
 		r.meter.Charge(30 + len(text)/8)
 	}
-	return &builder.Column
+	return []batch.Column{builder.Column}
 }
 
 // redactArray redacts each string, member name and number in the JSON text of an array. A number that changes becomes a string.
@@ -197,14 +191,15 @@ func (r *redaction) redactMembers(text, memberPath string) string {
 	return output.String() + text[copiedSize:]
 }
 
-// redactNumberColumn returns the redacted text of the numbers that match, and the column without them.
-func (r *redaction) redactNumberColumn(column *batch.Column) (rest batch.Column, texts []textValue) {
+// redactNumberColumn returns a column of strings for the numbers that change and one of the other numbers, or nil if none changes.
+func (r *redaction) redactNumberColumn(column *batch.Column, isSelected func(row uint32) bool) []batch.Column {
 	if column.Kind == batch.KindBool || !r.replacer.MayMatchCharacters(numberCharacters) {
-		return rest, nil
+		return nil
 	}
 	var buffer []byte
+	var texts *batch.TextColumnBuilder
 	for index, row := range column.Rows {
-		if !r.isRowSelected(row) {
+		if !isSelected(row) {
 			continue
 		}
 		if r.meter.Charge(50); column.Kind == batch.KindInt {
@@ -213,69 +208,20 @@ func (r *redaction) redactNumberColumn(column *batch.Column) (rest batch.Column,
 			buffer = strconv.AppendFloat(buffer[:0], column.Floats[index], 'f', -1, 64)
 		}
 		if redacted := r.redactText(value.ViewString(buffer)); redacted != string(buffer) {
-			texts = append(texts, textValue{row, strings.Clone(redacted)}) // redacted can be a suffix of buffer.
-		}
-	}
-	rest = batch.Column{Name: column.Name, Kind: column.Kind}
-	for index, removed := 0, texts; texts != nil && index < len(column.Rows); index++ {
-		if len(removed) > 0 && removed[0].row == column.Rows[index] {
-			removed = removed[1:]
-		} else if rest.Rows = append(rest.Rows, column.Rows[index]); column.Kind == batch.KindInt {
-			rest.Ints = append(rest.Ints, column.Ints[index])
-		} else {
-			rest.Floats = append(rest.Floats, column.Floats[index])
-		}
-	}
-	return rest, texts
-}
-
-// addStrings adds the values of each name to its column of strings. It leaves the columns that it replaces empty.
-func addStrings(columns []batch.Column, valuesByName map[string][]textValue) []batch.Column {
-	for index := range columns {
-		if column := &columns[index]; column.Kind == batch.KindString && valuesByName[column.Name] != nil {
-			for valueIndex, row := range column.Rows {
-				valuesByName[column.Name] = append(valuesByName[column.Name], textValue{row, value.ViewString(column.Dictionary.Value(column.Codes[valueIndex]))})
+			if texts == nil {
+				texts = batch.NewTextColumnBuilder(column.Name, batch.KindString)
 			}
-			*column = batch.Column{}
+			texts.AddValue(row, strings.Clone(redacted)) // redacted can be a suffix of buffer.
 		}
 	}
-	for name, values := range valuesByName {
-		slices.SortFunc(values, func(a, b textValue) int { return cmp.Compare(a.row, b.row) })
-		builder := batch.NewTextColumnBuilder(name, batch.KindString)
-		for _, added := range values {
-			builder.AddValue(added.row, added.text)
-		}
-		columns = append(columns, builder.Column)
+	if texts == nil {
+		return nil
+	} else if len(texts.Rows) == len(column.Rows) {
+		return []batch.Column{texts.Column}
 	}
-	return columns
-}
-
-// renameColumns gives the columns their newNames. A name that another field has gets the suffix _2, _3 and so on.
-func renameColumns(columns []batch.Column, newNames map[string]string) {
-	if len(newNames) == 0 {
-		return
-	}
-	const maxSuffixBytes = 8
-	// useCounts has the last suffix of each name that is taken.
-	useCounts, assigned := map[string]int{batch.TimeName: 1}, map[string]string{}
-	for _, column := range columns {
-		useCounts[column.Name] = 1
-	}
-	for index := range columns {
-		oldName := columns[index].Name
-		base, isRenamed := newNames[oldName]
-		if !isRenamed {
-			continue
-		}
-		if _, isAssigned := assigned[oldName]; !isAssigned {
-			base = strings.ToValidUTF8(base[:min(len(base), batch.MaxNameBytes-maxSuffixBytes)], "")
-			name := base
-			for useCounts[name] > 0 {
-				useCounts[base]++
-				name = fmt.Sprint(base, "_", useCounts[base])
-			}
-			useCounts[name], assigned[oldName] = 1, name
-		}
-		columns[index].Name = assigned[oldName]
-	}
+	unchanged := slices.DeleteFunc(appendCells(nil, column), func(c cell) bool {
+		_, isChanged := slices.BinarySearch(texts.Rows, c.getRow())
+		return isChanged
+	})
+	return []batch.Column{texts.Column, r.buildColumn(columnKey{column.Name, column.Kind}, unchanged)}
 }

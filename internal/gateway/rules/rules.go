@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -52,6 +53,19 @@ func Compile(list api.RuleList) (*Set, error) {
 		}
 	}
 	return set, nil
+}
+
+// Validate is Compile for a list that is about to be saved. It also refuses rules that earlier releases saved, and that have no effect.
+func Validate(list api.RuleList) error {
+	if _, err := Compile(list); err != nil {
+		return err
+	}
+	for index, definition := range list.Rules {
+		if err := checkField(definition.Field); err != nil {
+			return NewInvalidError("rules[%d]: %v", index, err)
+		}
+	}
+	return nil
 }
 
 // NewInvalidError returns the error that refuses a list of rules.
@@ -112,6 +126,14 @@ func (r *rule) estimatePreparationCost() (nanoseconds int) {
 	return nanoseconds
 }
 
+// Input is the decoded events of one request.
+type Input struct {
+	Table  tenant.Table
+	Events *batch.Batch
+	// RenamePrefixes is that of the protocol.Result.
+	RenamePrefixes []string
+}
+
 // Limits bound the work of [Set.Apply].
 type Limits struct {
 	// MaxAddedBytes bounds the text that redaction writes. Past it, the error is batch.ErrTooLarge.
@@ -120,11 +142,13 @@ type Limits struct {
 	Yield func() error
 }
 
-// Apply returns the rows of events that the rules for table drop, and the events after redaction. That is events itself if no value
+// Apply returns the rows that the rules for input.Table drop, and the events after redaction. That is input.Events itself if no value
 // changes, and otherwise shares memory with it. Every search sees the events as they were sent.
-func (s *Set) Apply(table tenant.Table, events *batch.Batch, limits Limits) (redacted *batch.Batch, dropped batch.RowSet, err error) {
+func (s *Set) Apply(input Input, limits Limits) (redacted *batch.Batch, dropped batch.RowSet, err error) {
 	var runtime vector.Runtime
 	runtime.Init(nil, limits.Yield, true)
+	table, events := input.Table, input.Events
+	getSentRows := sync.OnceValue(func() rowsByName { return indexRowsByName(events.Columns) })
 	redacted = events
 	err = runtime.Run(vector.WorkspaceBytesPerRow*events.RowCount, func(w *vector.Workspace) {
 		for index := range s.rules {
@@ -134,7 +158,7 @@ func (s *Set) Apply(table tenant.Table, events *batch.Batch, limits Limits) (red
 		}
 		for index := range s.rules {
 			if r := &s.rules[index]; r.replacer != nil && r.appliesTo(table) {
-				pass := redaction{rule: r, meter: &w.Meter, dropped: dropped, remainingBytes: &limits.MaxAddedBytes}
+				pass := redaction{rule: r, input: &input, getSentRows: getSentRows, meter: &w.Meter, dropped: dropped, remainingBytes: &limits.MaxAddedBytes}
 				if r.selection != nil {
 					if addMatchingRows(w, &pass.selected, events, r.selection); len(pass.selected) == 0 {
 						continue

@@ -42,7 +42,7 @@ func requireResult(t *testing.T, body, expected string, list ...api.Rule) {
 	t.Helper()
 	events := decodeEvents(t, body)
 	original := events.Events()
-	redacted, dropped, err := compileRules(t, list...).Apply(tenant.Logs, events, defaultLimits)
+	redacted, dropped, err := compileRules(t, list...).Apply(Input{Events: events}, defaultLimits)
 	require.NoError(t, err)
 	require.Equal(t, original, events.Events(), "the input must not change")
 	if len(dropped) > 0 {
@@ -59,7 +59,7 @@ func TestRedactionReachesEveryValueAndName(t *testing.T) {
 		`{"m":"[email], [email]","u":{"e":"[email]"}} {"m":"none"} {"u":{"e":"[email]"}}`, email)
 	requireResult(t, `{"a":[1,"x\nann\u0040example.com <",{"bob@example.com":true},"\\"]}`, `{"a":[1,"x\n[email] <",{"[email]":true},"\\"]}`, email)
 	requireResult(t, `{"n":{"ann@example.com":1,"bob@example.com":2,"[email]":3}} {"n":{"ann@example.com":"s"}}`,
-		`{"n":{"[email]_2":1,"[email]_3":2,"[email]":3}} {"n":{"[email]_2":"s"}}`, email)
+		`{"n":{"[email]_2":1,"[email]_3":2,"[email]":3}} {"n":{"[email]":"s"}}`, email)
 
 	card := api.Rule{Action: api.RuleRedact, Pattern: `\b\d{12}(\d{4})\b`, Replacement: new(`"$$\…$1`)}
 	requireResult(t, `{"c":4111111111111234} {"c":7} {"c":"none"} {"c":4111111111115678.0} {"c":[4111111111119999,5]} {"d":4111111111110000}`,
@@ -93,7 +93,7 @@ func TestDropIgnoresTheEscapesOfAnArray(t *testing.T) {
 func TestDropReadsMoreRowsThanOneFrame(t *testing.T) {
 	const rowCount = batch.MaxRowGroupRows + 1001
 	events := decodeEvents(t, strings.Repeat(`{"level":"debug"}{"level":30}{"x":1}`, rowCount/3))
-	_, dropped, err := compileRules(t, api.Rule{Action: api.RuleDrop, Search: "level:debug"}).Apply(tenant.Logs, events, defaultLimits)
+	_, dropped, err := compileRules(t, api.Rule{Action: api.RuleDrop, Search: "level:debug"}).Apply(Input{Events: events}, defaultLimits)
 	require.NoError(t, err)
 	for row := range events.RowCount {
 		if dropped.Contains(row) != (row%3 == 0) {
@@ -125,14 +125,14 @@ func TestWorkAndGrowthAreBounded(t *testing.T) {
 	events := decodeEvents(t, `{"m":"`+strings.Repeat("a", 1<<20)+`"}`)
 	errStopped, yieldCount := errors.New("stopped"), 0
 	// Each match of the first alternative follows a scan of the whole rest for the second.
-	_, _, err := compileRules(t, api.Rule{Action: api.RuleRedact, Pattern: "a.*b|a"}).Apply(tenant.Logs, events, Limits{MaxAddedBytes: 1 << 30, Yield: func() error {
+	_, _, err := compileRules(t, api.Rule{Action: api.RuleRedact, Pattern: "a.*b|a"}).Apply(Input{Events: events}, Limits{MaxAddedBytes: 1 << 30, Yield: func() error {
 		if yieldCount++; yieldCount == 20 {
 			return errStopped
 		}
 		return nil
 	}})
 	require.ErrorIs(t, err, errStopped)
-	_, _, err = compileRules(t, api.Rule{Action: api.RuleRedact, Pattern: "a{100}", Replacement: new(strings.Repeat("b", 200))}).Apply(tenant.Logs, events, Limits{MaxAddedBytes: 1 << 20})
+	_, _, err = compileRules(t, api.Rule{Action: api.RuleRedact, Pattern: "a{100}", Replacement: new(strings.Repeat("b", 200))}).Apply(Input{Events: events}, Limits{MaxAddedBytes: 1 << 20})
 	require.ErrorIs(t, err, batch.ErrTooLarge)
 }
 
@@ -178,6 +178,6 @@ func BenchmarkRules(b *testing.B) {
 		{Action: api.RuleRedact, Pattern: emailPattern}, {Action: api.RuleRedact, Pattern: `\b\d{16}\b`}, {Action: api.RuleRedact, Field: "message", Pattern: `\d+`},
 	} {
 		set := compileRules(b, definition)
-		run(fmt.Sprint(definition.Action, " ", definition.Search, definition.Pattern), func() { _, _, _ = set.Apply(tenant.Logs, events, defaultLimits) })
+		run(fmt.Sprint(definition.Action, " ", definition.Search, definition.Pattern), func() { _, _, _ = set.Apply(Input{Events: events}, defaultLimits) })
 	}
 }

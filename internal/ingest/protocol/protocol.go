@@ -60,6 +60,8 @@ type Result struct {
 	SelfIdentifying bool
 	// ContentKeys is set by the protocol.
 	ContentKeys ContentKeyMode
+	// RenamePrefixes has each [Attributes.RenamePrefix] of the protocol.
+	RenamePrefixes []string
 	// CreatedRows holds the documents of Elasticsearch's create actions that name an _id.
 	CreatedRows batch.RowSet
 	// UntimedRows holds the rows that have the time of receipt.
@@ -80,8 +82,9 @@ type Sink struct {
 	TimeParser       eventtime.Parser
 	DecimalSeparator string
 	MaxBatchBytes    int
-	// ContentKeys is [Result.ContentKeys]. A decoder sets it once.
-	ContentKeys ContentKeyMode
+	// ContentKeys and RenamePrefixes are those of the Result. A decoder sets them once.
+	ContentKeys    ContentKeyMode
+	RenamePrefixes []string
 
 	maxSharedFieldCount int
 	receiptNanos        int64
@@ -176,6 +179,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	}
 	entry.result = Result{
 		Batch: events, UntimedRows: entry.sink.untimedRows, KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
+		RenamePrefixes:  entry.sink.RenamePrefixes,
 		SelfIdentifying: entry.sink.hasFractionalTime || options.Table == tenant.Spans && hasSpanID(events),
 	}
 	return &entry.result, nil

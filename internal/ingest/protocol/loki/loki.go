@@ -80,6 +80,7 @@ func newPool(isJSON bool) *protocol.Pool {
 		d := &decoder{sink: sink, messageField: sink.MustField("message")}
 		d.IsJSON, sink.ContentKeys = isJSON, protocol.ContentKeysAll
 		d.labels.RenamePrefix, d.legacyLabels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "labels.", "metadata."
+		sink.RenamePrefixes = []string{d.labels.RenamePrefix, d.metadata.RenamePrefix}
 		return d.decode
 	})
 }

@@ -165,6 +165,7 @@ func newPool(signal *signal, isJSON bool) *protocol.Pool {
 		d := &decoder{signal: signal, sink: sink, fields: newStandardFields(sink.Builder)}
 		d.IsJSON, sink.ContentKeys = isJSON, signal.contentKeys
 		d.record.RenamePrefix, d.scope.RenamePrefix, d.resource.RenamePrefix = "attributes.", "scope.", "resource."
+		sink.RenamePrefixes = []string{d.record.RenamePrefix, d.scope.RenamePrefix, d.resource.RenamePrefix}
 		return d.decode
 	})
 }
