@@ -142,6 +142,9 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	if skippedCount > 0 {
 		display.printNotice(fmt.Sprintf("Skipped %s that an earlier run sent. --new stores them a second time.", formatCount(skippedCount, "event")))
 	}
+	if droppedCount := display.uploader.DroppedEvents.Load(); droppedCount > 0 && !c.Quiet {
+		display.printNotice("The tenant's rules dropped " + formatCount(droppedCount, "event") + ".")
+	}
 	if untimedCount := display.uploader.UntimedEvents.Load(); untimedCount > 0 {
 		display.printNotice(formatCount(untimedCount, "event") + " had no usable time, and got the time of receipt. See --time-field, --time-zone and --date-order.")
 	}

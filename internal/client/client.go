@@ -142,6 +142,8 @@ type call struct {
 	timeout time.Duration
 	// readBody, if set, replaces io.ReadAll for the body of a 2xx reply.
 	readBody func(io.Reader) ([]byte, error)
+	// readHeader, if set, receives the header of each 2xx reply.
+	readHeader func(http.Header)
 }
 
 // isRepeatable reports whether a second attempt beside an abandoned one has the same result as one attempt.
@@ -251,6 +253,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, apiCall call) ([]
 	c.hasReply.Store(true)
 	if reply.StatusCode/100 != 2 {
 		return nil, readError(reply)
+	}
+	if apiCall.readHeader != nil {
+		apiCall.readHeader(reply.Header)
 	}
 	if apiCall.readBody != nil {
 		return apiCall.readBody(reply.Body)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -30,7 +31,7 @@ type IngestRequest struct {
 	OmitIdempotencyKey bool
 	// FirstAttempt is the time at which an earlier call first sent this request. If it is zero, the call's own retries name its start.
 	FirstAttempt time.Time
-	// IsOTLP sends Body, an OTLP/JSON request, to the OTLP endpoint of Table. The reply then has no event count.
+	// IsOTLP sends Body, an OTLP/JSON request, to the OTLP endpoint of Table. The reply then counts only dropped events.
 	IsOTLP bool
 	// OTLPTable, unless it is empty, names the table that receives an OTLP request in place of Table.
 	OTLPTable string
@@ -69,6 +70,9 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 		retryHeader: retryHeader,
 		body:        request.Body,
 		timeout:     c.config.IngestTimeout,
+		readHeader: func(header http.Header) { // The body of an OTLP reply has no such count.
+			response.Dropped, _ = strconv.Atoi(header.Get(api.DroppedEventsHeader))
+		},
 	}, &response)
 	return response, err
 }

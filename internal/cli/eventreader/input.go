@@ -122,9 +122,8 @@ func (r *lineEndReader) Read(output []byte) (int, error) {
 		} else if index > 0 {
 			return r.input.Read(output[:min(len(output), index)])
 		}
-		if start, err = peekUntil(r.input, hasLineEnd); err != nil {
-			return 0, err
-		}
+		_, _ = peekUntil(r.input, hasLineEnd) // An error recurs after the buffered lines.
+		start, _ = r.input.Peek(r.input.Buffered())
 		if r.lineEnd = '\r'; hasLineEnd(start) || len(start) == 1 { // A last CR may be half of a CRLF.
 			r.lineEnd = '\n'
 		}

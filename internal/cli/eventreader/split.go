@@ -25,6 +25,8 @@ type Event struct {
 	Line       int
 	// IsUnterminated marks a last line without a line end, and IsUnclosed an event whose quote or bracket is open at the end of the input.
 	IsUnterminated, IsUnclosed bool
+	// IsFragment marks an unclosed event after which the input has no line that could be an event of its own.
+	IsFragment bool
 	// AmbiguityErr, unless nil, forbids storing the event. It is no error of ReadEvent, because the rest of a growing input can resolve it.
 	AmbiguityErr error
 	// HasTimestamp is set by EntryJoiner, for text.
@@ -177,6 +179,6 @@ func (s rowSplitter) ReadEvent() (Event, error) {
 	row, err := s.rows.ReadRow()
 	return Event{
 		Data: row.Event, Start: row.Start, End: row.End, Line: row.Line, Notice: row.Notice,
-		IsUnterminated: row.IsUnterminated, IsUnclosed: row.HasOpenQuote, IsConverted: true,
+		IsUnterminated: row.IsUnterminated, IsUnclosed: row.HasOpenQuote, IsFragment: row.IsFragment, IsConverted: true,
 	}, err
 }

@@ -117,7 +117,9 @@ func (s *objectSplitter) readObject(isElement bool) (Event, error) {
 	case len(object) > maxEventBytes:
 		return Event{}, fmt.Errorf("line %d: this object exceeds the limit of %d bytes; if it holds events, name their array with --records", s.line, maxEventBytes)
 	case scanner.state != objectClosed:
-		return s.readStrayText(isOpen)
+		next, err := s.readStrayText(isOpen)
+		next.IsFragment = isOpen && !bytes.Contains(object, []byte("\n{"))
+		return next, err
 	}
 	next := s.consumeBytes(len(object))
 	next.Notice, next.IsConverted, s.isLog = notice, s.hasAmbiguousObject, true
@@ -160,6 +162,7 @@ func (s *objectSplitter) openEnvelope(object []byte, state objectState) (isEnvel
 			IsUnclosed: state == objectOpen, AmbiguityErr: ambiguityErr, IsConverted: true, EnvelopeText: object[:len(object)-1],
 		}
 		next.Data, next.IsText = found.buildEvent(object[record.start:record.end], record)
+		next.IsFragment = next.IsUnclosed && s.pendingCount == 0
 		return next
 	}
 	return true, nil

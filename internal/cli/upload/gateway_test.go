@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,8 @@ type fakeGateway struct {
 	getStatus              func() int
 	warnings               []string
 	tenantUID, acceptedUID string
+	// replyHeader is added to the reply to each ingest request.
+	replyHeader http.Header
 }
 
 func startFakeGateway(t *testing.T) *fakeGateway {
@@ -64,6 +67,7 @@ func startFakeGateway(t *testing.T) *fakeGateway {
 		if err == nil && len(body) > 0 && !g.isStored[id] && (status == http.StatusOK || status == http.StatusServiceUnavailable) {
 			g.isStored[id], g.bodies, g.paths = true, append(g.bodies, string(body)), append(g.paths, r.URL.Path+" "+r.Header.Get("Content-Type"))
 		}
+		maps.Copy(w.Header(), g.replyHeader)
 		w.WriteHeader(status)
 		_, _ = io.WriteString(w, "{}")
 	}))

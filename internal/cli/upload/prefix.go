@@ -8,15 +8,33 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"strings"
 )
 
 var errChanged = errors.New("the input does not start with the text that an earlier run sent from this source, so nothing was sent. " +
 	"If it is a new source, such as a rotated log, use --new, or --if-changed=new in a scheduled job")
 
+// errShortInput is an errChanged that may be the same source from a producer that has failed.
+var errShortInput error = shortInputError{}
+
+type shortInputError struct{}
+
+func (shortInputError) Error() string {
+	return "the input starts with the lines that an earlier run sent from this source, but ends before their end, so nothing was sent. " +
+		"Check that its producer has not failed. If it is a new source, use --new"
+}
+
+func (shortInputError) Unwrap() error { return errChanged }
+
+// Each of the first denseDigestLines lines has a digest in prefix.LineDigests, and so has each later one whose number is a power of two.
+const denseDigestLines, lineDigestBytes = 64, 6
+
 // prefix describes the start of a source's text, after decompression and conversion to UTF-8.
 type prefix struct {
 	Length int64  `json:"length"`
 	SHA256 string `json:"sha256"`
+	// LineDigests concatenates the start of the SHA-256 of the text up to the ends of some lines.
+	LineDigests string `json:"line_digests,omitempty"`
 }
 
 // prefixReader fails with errChanged unless its input starts with sent, and returns no later byte before that is known. It keeps
@@ -26,6 +44,8 @@ type prefixReader struct {
 	sent        prefix
 	hash        hash.Hash
 	hashedBytes int64
+	lineCount   int64
+	lineDigests string
 	unhashed    bytes.Buffer
 	err         error
 }
@@ -45,9 +65,12 @@ func (r *prefixReader) Read(output []byte) (count int, err error) {
 		return count, err
 	}
 	count, err = r.input.Read(output[:min(int64(len(output)), r.sent.Length-r.hashedBytes)])
-	r.hash.Write(output[:count])
-	switch r.hashedBytes += int64(count); {
-	case r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes) != r.sent, r.hashedBytes < r.sent.Length && errors.Is(err, io.EOF):
+	r.hashText(output[:count])
+	switch isShort := r.hashedBytes < r.sent.Length && errors.Is(err, io.EOF); {
+	case isShort && strings.HasPrefix(r.sent.LineDigests, r.lineDigests):
+		r.err = fmt.Errorf("%w (%d bytes were sent, and it has %d)", errShortInput, r.sent.Length, r.hashedBytes)
+		return 0, r.err
+	case isShort, r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes).SHA256 != r.sent.SHA256:
 		r.err = fmt.Errorf("%w (%d bytes were sent)", errChanged, r.sent.Length)
 		return 0, r.err
 	case r.hashedBytes < r.sent.Length:
@@ -67,9 +90,23 @@ func (r *prefixReader) getUnhashed(end int64) []byte { return r.unhashed.Bytes()
 
 // hashTo describes the text before end. REQUIRES: that text has been read, and end never decreases.
 func (r *prefixReader) hashTo(end int64) prefix {
-	r.hash.Write(r.unhashed.Next(int(end - r.hashedBytes)))
-	r.hashedBytes = end
-	return prefix{Length: end, SHA256: hex.EncodeToString(r.hash.Sum(nil))}
+	r.hashText(r.unhashed.Next(int(end - r.hashedBytes)))
+	return prefix{Length: end, SHA256: hex.EncodeToString(r.hash.Sum(nil)), LineDigests: r.lineDigests}
+}
+
+func (r *prefixReader) hashText(text []byte) {
+	r.hashedBytes += int64(len(text))
+	start, end := 0, 0
+	for line := range bytes.Lines(text) {
+		if end += len(line); line[len(line)-1] != '\n' {
+			break
+		}
+		if r.lineCount++; r.lineCount <= denseDigestLines || r.lineCount&(r.lineCount-1) == 0 {
+			r.hash.Write(text[start:end])
+			start, r.lineDigests = end, r.lineDigests+hex.EncodeToString(r.hash.Sum(nil)[:lineDigestBytes])
+		}
+	}
+	r.hash.Write(text[start:])
 }
 
 // spoolingReader fills run.spool.

@@ -45,8 +45,12 @@ type run struct {
 	skippedCount int64
 	pending      *chunk
 	flushTimer   *time.Timer
-	// entryWaitTime is how long a pipe has blocked during the open entry. It ends one whose lines never pause for long.
+	// entryWaitTime is how long a pipe has blocked during the open entry or the sample of a table. It ends one whose lines never pause for long.
 	entryWaitTime time.Duration
+	// reportPause is pipeText.yieldPause until the splitter has its sample, and nil afterwards.
+	reportPause func() bool
+	// isTruncated reports that an interruption has ended the text, perhaps inside an event.
+	isTruncated bool
 	// chunks leads to sendChunks. It is nil until the input is known to continue the checkpoint.
 	chunks chan *chunk
 	sender sync.WaitGroup
@@ -132,8 +136,14 @@ func (r *run) readEvents() error {
 		return err
 	}
 	defer release()
+	var reportPause func() bool
+	if r.input.File == nil && !r.input.isArchiveMember {
+		text, releaseText := newPipeText(r, decoded)
+		defer releaseText()
+		decoded, reportPause = text, text.yieldPause
+	}
 	r.text = newPrefixReader(decoded, r.checkpoint.sent)
-	err = r.splitText(drainCtx, bufio.NewReaderSize(r.text, eventreader.ReadBufferBytes))
+	err = r.splitText(drainCtx, bufio.NewReaderSize(r.text, eventreader.ReadBufferBytes), reportPause)
 	if r.interruptCtx.Err() == nil {
 		err = cmp.Or(r.text.verifyPrefix(), err) // A changed input may fail to parse before all of the prefix is read.
 	}
@@ -143,7 +153,8 @@ func (r *run) readEvents() error {
 	return err
 }
 
-func (r *run) splitText(ctx context.Context, text *bufio.Reader) (err error) {
+// splitText reads the events of text. reportPause is nil unless it is that of a pipe, whose reader ends at drainCtx by itself.
+func (r *run) splitText(drainCtx context.Context, text *bufio.Reader, reportPause func() bool) (err error) {
 	if r.format = r.config.Format; r.format == eventreader.FormatAuto && r.config.Reading.RecordsPath != "" {
 		r.format = eventreader.FormatJSON
 	} else if r.format == eventreader.FormatAuto {
@@ -151,10 +162,19 @@ func (r *run) splitText(ctx context.Context, text *bufio.Reader) (err error) {
 			return err
 		}
 	}
+	if reportPause != nil {
+		drainCtx = r.ctx // The events in the buffers have left the pipe, so they are still sent.
+	}
+	r.reportPause = reportPause
 	events, err := eventreader.NewSplitter(text, r.format, r.config.Reading)
+	r.reportPause = nil
 	for isFirst := true; err == nil; isFirst = false {
 		var next eventreader.Event
 		if next, err = events.ReadEvent(); errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil && r.isTruncated && (next.IsUnterminated || next.IsFragment) {
+			r.warnOnce(next.Line, "the event that starts here was incomplete at the interruption, and was not sent")
 			return nil
 		}
 		if err == nil && isFirst && r.input.File == nil && r.checkpoint.isEmpty() {
@@ -164,8 +184,8 @@ func (r *run) splitText(ctx context.Context, text *bufio.Reader) (err error) {
 			err = r.readEvent(next)
 		}
 		select {
-		case <-ctx.Done():
-			return cmp.Or(err, context.Cause(ctx))
+		case <-drainCtx.Done():
+			return cmp.Or(err, context.Cause(drainCtx))
 		default:
 		}
 	}

@@ -79,7 +79,7 @@ func (r *run) sendChunks() {
 func (r *run) repeatRequests() error {
 	requests := slices.Clone(r.checkpoint.unacknowledged)
 	for _, request := range requests {
-		if err := r.sendRequest(request, request.FirstAttempt); err != nil {
+		if _, err := r.sendRequest(request, request.FirstAttempt); err != nil {
 			return fmt.Errorf("repeat the unacknowledged request %s of %s: %w", request.Key, r.checkpoint.path, err)
 		}
 	}
@@ -92,28 +92,38 @@ func (r *run) repeatRequests() error {
 func (r *run) sendInOrder(turn *sendTurn, built request) {
 	var duration time.Duration
 	defer func() { r.limiter.releaseSlot(duration) }()
-	err := turn.runInOrder(r.ctx, func() error {
+	var reply api.IngestResponse
+	err := turn.runInOrder(r.ctx, func() (err error) {
 		defer func(start time.Time) { duration = time.Since(start) }(time.Now())
-		return r.sendRequest(&built.savedRequest, time.Time{})
+		reply, err = r.sendRequest(&built.savedRequest, time.Time{})
+		return err
 	})
 	if err != nil {
 		r.cancel(err)
 		return
 	}
-	r.StoredEvents.Add(int64(len(built.times)))
+	storedCount := len(built.times) - reply.Dropped
+	if reply.Dropped > 0 { // Only the gateway knows which events remain, and it does not tell an OTLP sender.
+		built.untimedCount = min(built.untimedCount, storedCount)
+		if !built.IsOTLP {
+			built.untimedCount = min(built.untimedCount, reply.Untimed)
+		}
+	}
+	r.StoredEvents.Add(int64(storedCount))
+	r.DroppedEvents.Add(int64(reply.Dropped))
 	r.UntimedEvents.Add(int64(built.untimedCount))
 	r.UnacknowledgedEvents.Add(-int64(len(built.times)))
 }
 
 // sendRequest returns once request is acknowledged, and the checkpoint has recorded that. firstAttempt is zero unless an earlier run
 // may have sent it. It lets the cluster recognize a repeat after its deduplication window.
-func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) error {
+func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) (reply api.IngestResponse, err error) {
 	table, err := tenant.ParseTable(request.Table)
 	if err != nil {
-		return err
+		return reply, err
 	}
-	err = retryRequest(r.ctx, r.client, r.config.RetryTimeout, func() error {
-		_, err := r.client.Ingest(r.ctx, client.IngestRequest{
+	err = retryRequest(r.ctx, r.client, r.config.RetryTimeout, func() (err error) {
+		reply, err = r.client.Ingest(r.ctx, client.IngestRequest{
 			Table: table, Body: request.Body, ContentType: request.ContentType, ContentEncoding: "zstd", Parameters: request.Parameters,
 			IdempotencyKey: request.Key, IsOTLP: request.IsOTLP, OTLPTable: request.OTLPTable, FirstAttempt: firstAttempt,
 		})
@@ -121,9 +131,9 @@ func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) error {
 		return err
 	})
 	if err != nil {
-		return cmp.Or(context.Cause(r.ctx), err)
+		return reply, cmp.Or(context.Cause(r.ctx), err)
 	}
-	return r.checkpoint.addRecord(checkpointRecord{Acknowledged: request.Key})
+	return reply, r.checkpoint.addRecord(checkpointRecord{Acknowledged: request.Key})
 }
 
 // retryRequest outlasts any throttle, and other failures for timeout. A server that never replied probably has a wrong URL, so it

@@ -66,6 +66,8 @@ type Input struct {
 type Uploader struct {
 	// StoredEvents counts acknowledged events, SkippedEvents those that an earlier run sent, and ReadBytes the raw input.
 	StoredEvents, SkippedEvents, ReadBytes atomic.Int64
+	// DroppedEvents counts the acknowledged events that a rule has dropped. They are not among the StoredEvents.
+	DroppedEvents atomic.Int64
 	// UntimedEvents counts the StoredEvents that have the time of receipt.
 	UntimedEvents atomic.Int64
 	// UnacknowledgedEvents counts the events that were read and have no acknowledgement.
@@ -146,7 +148,14 @@ func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
 		}
 		defer r.spool.Close()
 	}
-	if err := r.uploadEvents(); !u.config.IsNewIfChanged || !errors.Is(err, errChanged) {
+	switch err := r.uploadEvents(); {
+	case !u.config.IsNewIfChanged || !errors.Is(err, errChanged):
+		return err
+	case errors.Is(err, errShortInput) && input.File == nil && !input.isArchiveMember:
+		// A short file was truncated by a rotation. A short pipe is no evidence of one, and a new source would repeat all of the text.
+		if r.text.hashedBytes == 0 {
+			return nil
+		}
 		return err
 	}
 	u.config.Warn(input.Label + ": the input does not start with the text that was sent, so it is stored as a new source")

@@ -24,6 +24,8 @@ type Row struct {
 	IsUnterminated bool
 	// HasOpenQuote marks a line with a quote that is open at the end of the input, so that more input may make it part of a longer row.
 	HasOpenQuote bool
+	// IsFragment marks such a line if the next one does not have the width of a row, so that the quote is no stray one.
+	IsFragment bool
 	// Notice, unless empty, is a constant that describes something in the row that the sender may not have meant.
 	Notice string
 }
@@ -68,7 +70,7 @@ func NewReader(input *bufio.Reader, options Options) (*Reader, error) {
 	var sample []byte
 	detected, isLog, err := detectLogDialect(input)
 	if err == nil && !isLog {
-		if sample, err = peekSample(input); err == nil {
+		if sample, err = peekSample(input, options); err == nil {
 			detected, err = detectDialect(sample, options.TimeFieldName)
 		}
 	}
@@ -99,7 +101,10 @@ func (r *Reader) ReadRow() (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	row := Row{Event: r.event[:0], Line: next.line, Start: next.start, End: next.end, IsUnterminated: next.isUnterminated, HasOpenQuote: next.hasOpenQuote}
+	row := Row{
+		Event: r.event[:0], Line: next.line, Start: next.start, End: next.end,
+		IsUnterminated: next.isUnterminated, HasOpenQuote: next.hasOpenQuote, IsFragment: next.hasOpenQuote && !r.records.isRowPending(r.headerCellCount),
+	}
 	if r.columnNames != nil && r.event == nil {
 		row.Notice = noticeNoHeader
 	}

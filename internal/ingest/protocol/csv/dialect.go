@@ -45,22 +45,38 @@ type dialect struct {
 	serialColumns serialColumns
 }
 
-// peekSample returns the same bytes however the reads of input are cut.
-func peekSample(input *bufio.Reader) ([]byte, error) {
-	for length, lineCount := 1, 0; ; length++ {
-		sample, err := input.Peek(length)
-		if errors.Is(err, io.EOF) {
+// ErrPaused is an error that the input of NewReader may return while it waits for a producer. A later read continues the input.
+var ErrPaused = errors.New("the input is paused")
+
+// peekSample returns the same bytes however the reads of input are cut. If input pauses or fails, the sample is its complete lines,
+// provided that they are a table. A failure must then recur at the next read.
+func peekSample(input *bufio.Reader, options Options) (sample []byte, err error) {
+	for lineCount := 0; lineCount < sampleLineCount && len(sample) < SampleBytes; {
+		switch sample, err = input.Peek(len(sample) + 1); {
+		case errors.Is(err, io.EOF):
 			return sample, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if sample[length-1] == '\n' {
+		case err != nil:
+			if lines := sample[:bytes.LastIndexByte(sample, '\n')+1]; isTable(lines, options) {
+				return lines, nil
+			} else if !errors.Is(err, ErrPaused) {
+				return nil, err
+			}
+		case sample[len(sample)-1] == '\n':
 			lineCount++
 		}
-		if lineCount == sampleLineCount || length == SampleBytes {
-			return sample, nil
-		}
 	}
+	return sample, nil
+}
+
+// isTable reports whether lines have a row, and suffice to read all of their rows.
+func isTable(lines []byte, options Options) (hasRow bool) {
+	rows, err := NewReader(bufio.NewReaderSize(bytes.NewReader(lines), SampleBytes), options)
+	for err == nil {
+		var row Row
+		row, err = rows.ReadRow()
+		hasRow = hasRow || err == nil && row.Notice != noticeText
+	}
+	return hasRow && errors.Is(err, io.EOF)
 }
 
 func (d dialect) parseSample(sample []byte) (parsed []csvRecord) {

@@ -69,11 +69,11 @@ func detectLogDialect(input *bufio.Reader) (detected dialect, isFound bool, err 
 
 // peekLine returns the line at offset of the unread input, as far as it is within SampleBytes.
 func peekLine(input *bufio.Reader, offset int) (line []byte, err error) {
-	for length := offset + 1; length <= SampleBytes && !bytes.HasSuffix(line, []byte("\n")); length++ {
-		sample, err := input.Peek(length)
+	for offset+len(line) < SampleBytes && !bytes.HasSuffix(line, []byte("\n")) {
+		sample, err := input.Peek(offset + len(line) + 1)
 		if errors.Is(err, io.EOF) {
 			return sample[offset:], nil
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, ErrPaused) {
 			return nil, err
 		}
 		line = sample[offset:]

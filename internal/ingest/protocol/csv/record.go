@@ -141,3 +141,9 @@ func (r *recordReader) spansRows(text []byte) bool {
 	secondLine, _, _ := bytes.Cut(rest, []byte("\n"))
 	return 1+min(bytes.Count(firstLine, []byte("\t")), bytes.Count(secondLine, []byte("\t"))) >= r.maxCellCount
 }
+
+// isRowPending reports whether the line after a record with an open quote has cellCount cells.
+func (r *recordReader) isRowPending(cellCount int) bool {
+	line, _, isComplete := bytes.Cut(r.pending, []byte("\n"))
+	return isComplete && 1+bytes.Count(line, []byte{r.separator}) == cellCount
+}
