@@ -14,17 +14,8 @@ import (
 var errChanged = errors.New("the input does not start with the text that an earlier run sent from this source, so nothing was sent. " +
 	"If it is a new source, such as a rotated log, use --new, or --if-changed=new in a scheduled job")
 
-// errShortInput is an errChanged that may be the same source from a producer that has failed.
-var errShortInput error = shortInputError{}
-
-type shortInputError struct{}
-
-func (shortInputError) Error() string {
-	return "the input starts with the lines that an earlier run sent from this source, but ends before their end, so nothing was sent. " +
-		"Check that its producer has not failed. If it is a new source, use --new"
-}
-
-func (shortInputError) Unwrap() error { return errChanged }
+var errShortInput = errors.New("the pipe starts with the lines that an earlier run sent from this source, but ends before their end, so nothing was sent. " +
+	"Check that its producer has not failed. If it is a new source, use --new")
 
 // Each of the first denseDigestLines lines has a digest in prefix.LineDigests, and so has each later one whose number is a power of two.
 const denseDigestLines, lineDigestBytes = 64, 6
@@ -48,6 +39,8 @@ type prefixReader struct {
 	lineDigests string
 	unhashed    bytes.Buffer
 	err         error
+	// isPipe selects errShortInput for an input that may be a part of sent. A short file, in contrast, has been rotated.
+	isPipe bool
 }
 
 func newPrefixReader(input io.Reader, sent prefix) *prefixReader {
@@ -67,7 +60,7 @@ func (r *prefixReader) Read(output []byte) (count int, err error) {
 	count, err = r.input.Read(output[:min(int64(len(output)), r.sent.Length-r.hashedBytes)])
 	r.hashText(output[:count])
 	switch isShort := r.hashedBytes < r.sent.Length && errors.Is(err, io.EOF); {
-	case isShort && strings.HasPrefix(r.sent.LineDigests, r.lineDigests):
+	case isShort && r.isPipe && strings.HasPrefix(r.sent.LineDigests, r.lineDigests):
 		r.err = fmt.Errorf("%w (%d bytes were sent, and it has %d)", errShortInput, r.sent.Length, r.hashedBytes)
 		return 0, r.err
 	case isShort, r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes).SHA256 != r.sent.SHA256:

@@ -143,6 +143,7 @@ func (r *run) readEvents() error {
 		decoded, reportPause = text, text.yieldPause
 	}
 	r.text = newPrefixReader(decoded, r.checkpoint.sent)
+	r.text.isPipe = reportPause != nil
 	err = r.splitText(drainCtx, bufio.NewReaderSize(r.text, eventreader.ReadBufferBytes), reportPause)
 	if r.interruptCtx.Err() == nil {
 		err = cmp.Or(r.text.verifyPrefix(), err) // A changed input may fail to parse before all of the prefix is read.

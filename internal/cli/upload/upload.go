@@ -148,14 +148,9 @@ func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
 		}
 		defer r.spool.Close()
 	}
-	switch err := r.uploadEvents(); {
-	case !u.config.IsNewIfChanged || !errors.Is(err, errChanged):
-		return err
-	case errors.Is(err, errShortInput) && input.File == nil && !input.isArchiveMember:
-		// A short file was truncated by a rotation. A short pipe is no evidence of one, and a new source would repeat all of the text.
-		if r.text.hashedBytes == 0 {
-			return nil
-		}
+	if err := r.uploadEvents(); u.config.IsNewIfChanged && errors.Is(err, errShortInput) && r.text.hashedBytes == 0 {
+		return nil // An empty pipe has nothing to store, whichever source it is.
+	} else if !u.config.IsNewIfChanged || !errors.Is(err, errChanged) {
 		return err
 	}
 	u.config.Warn(input.Label + ": the input does not start with the text that was sent, so it is stored as a new source")
