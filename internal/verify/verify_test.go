@@ -60,7 +60,7 @@ func TestInvisibleEventsFailTheVerification(t *testing.T) {
 	c.StartCatalog()
 	c.WaitUntil("the bucket has its marker", func() bool {
 		record, err := c.Metastore.GetRecord(t.Context(), metaapi.StorageIDRecordName)
-		return err == nil && c.CountCopies(metaapi.OwnerPrefix+string(record.Value)) == 2
+		return err == nil && c.CountCopies(metaapi.OwnerPrefix+string(record.Value)) == len(c.Backends)
 	})
 	require.Equal(t, []verify.Kind{verify.KindQuarantined}, slices.Collect(maps.Values(listProblems(t, c, verify.Options{}))))
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/controller/ownership"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
-	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/tokenindex"
@@ -71,7 +71,7 @@ func (m *Manager) takeInventory(ctx context.Context, view *clusterview.View) err
 // listObjects returns the listing of each location that answers, without the objects of another cluster.
 func (m *Manager) listObjects(ctx context.Context) (listings map[string]locationListing, headers tokenindex.HeaderSet, err error) {
 	listings, headers = map[string]locationListing{}, tokenindex.HeaderSet{}
-	var mutex sync.Mutex // guards listings and headers
+	var mutex sync.Mutex // guards listings
 	var group errgroup.Group
 	for _, location := range m.Objects.Locations() {
 		group.Go(func() error {
@@ -80,41 +80,46 @@ func (m *Manager) listObjects(ctx context.Context) (listings map[string]location
 				listing[info.Name] = info.Size
 				return nil
 			})
-			if err == nil && len(listing) > 0 {
-				err = m.dropForeignObjects(ctx, location, listing)
-			}
 			if err != nil {
 				return fmt.Errorf("list location %s: %w", location, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			listings[location] = listing
-			for name, size := range listing {
-				headers.AddCopy(location, objstore.Info{Name: name, Size: size})
-			}
 			return nil
 		})
 	}
-	return listings, headers, group.Wait()
+	err = group.Wait()
+	m.dropForeignObjects(ctx, listings)
+	for location, listing := range listings {
+		for name, size := range listing {
+			headers.AddCopy(location, objstore.Info{Name: name, Size: size})
+		}
+	}
+	return listings, headers, err
 }
 
-// dropForeignObjects keeps only the objects of this cluster's tenants in listing if another cluster has used location. To a new or
-// wrong metastore, all indexes of that cluster look like those of deleted tenants.
-func (m *Manager) dropForeignObjects(ctx context.Context, location string, listing locationListing) error {
-	storageID, err := m.GetStorageID(ctx)
-	if err != nil {
-		return err
+// dropForeignObjects keeps only the objects of this cluster's tenants in the listings of the locations that it does not own. To a new
+// or wrong metastore, all indexes of another cluster look like those of deleted tenants.
+func (m *Manager) dropForeignObjects(ctx context.Context, listings map[string]locationListing) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(listings)), func(listing locationListing) bool { return len(listing) > 0 }) {
+		return
 	}
-	owners, err := m.Objects.ListNames(ctx, location, metaapi.OwnerPrefix)
-	if slices.ContainsFunc(owners, func(owner string) bool { return owner != metaapi.OwnerPrefix+storageID }) {
-		view := m.Views.GetView()
-		maps.DeleteFunc(listing, func(name string, _ int64) bool {
-			owner, _ := tokenindex.ParseTenant(name)
-			current, exists := view.GetTenant(owner.ID)
-			return !exists || current.Ref() != owner
-		})
+	var owned []string
+	if storageID, err := m.GetStorageID(ctx); err == nil {
+		// An error only leaves garbage for a later inventory. The deletion of orphans reports it.
+		owned, _ = ownership.FindOwnedLocations(ctx, m.Objects, storageID, slices.Collect(maps.Keys(listings)))
 	}
-	return err
+	view := m.Views.GetView()
+	for location, listing := range listings {
+		if !slices.Contains(owned, location) {
+			maps.DeleteFunc(listing, func(name string, _ int64) bool {
+				owner, _ := tokenindex.ParseTenant(name)
+				current, exists := view.GetTenant(owner.ID)
+				return !exists || current.Ref() != owner
+			})
+		}
+	}
 }
 
 // isObjectLost reports whether no listing has object with its size, and all its locations that are still configured were listed.
@@ -174,10 +179,11 @@ func (m *Manager) deleteObjects(ctx context.Context, location string, names []st
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("delete %d objects at location %s: %w", len(names), location, err)
 	}
-	if versions, err := m.Objects.ListDeleted(ctx, location, tokenindex.ObjectPrefix); err == nil && len(versions) > 0 { // A store need not implement versioning.
-		return m.Objects.EraseDeleted(ctx, location, versions)
+	versions, err := m.Objects.ListDeleted(ctx, location, tokenindex.ObjectPrefix)
+	if err != nil {
+		return err
 	}
-	return nil
+	return m.Objects.EraseDeleted(ctx, location, versions)
 }
 
 func (m *Manager) forgetIndex(index *storedIndex) {

@@ -22,27 +22,40 @@ func (d *Dependencies) CollectCheckpoints(ctx context.Context) error {
 		owner, exists := view.GetTenant(object.Owner.ID)
 		return view.IsTenantDeleted(object.Owner) || exists && owner.Ref() == object.Owner && object.DeletionSnapshot < owner.DeletionSnapshot
 	}
-	errs := make([]error, len(locations))
+	listings := make([]*inventory, len(locations))
 	var group sync.WaitGroup
 	for index, location := range locations {
+		listing := &inventory{location: location}
+		listings[index] = listing
 		group.Go(func() {
-			names, err := checkpoint.ListObsolete(ctx, d.Objects, location, hasDeletedEvents)
-			if err == nil {
-				err = d.deleteObjects(ctx, location, names)
-			}
-			if err == nil {
-				d.Metrics.DeletedObjects.WithLabelValues("checkpoint").Add(float64(len(names)))
-				// In a bucket with versioning, the workers' own deletions leave versions.
-				err = d.Objects.EraseDeleted(ctx, location, d.listDeleted(ctx, location, checkpoint.Prefix))
-			}
-			errs[index] = err
+			listing.unrecorded, listing.err = checkpoint.ListObsolete(ctx, d.Objects, location, hasDeletedEvents)
 		})
 	}
 	group.Wait()
-	for _, err := range errs {
-		if err == nil {
+	owned, _ := d.selectOwned(ctx, listings) // The deletion of orphans reports the error.
+	for _, listing := range owned {
+		group.Go(func() { listing.err = d.deleteCheckpoints(ctx, listing.location, listing.unrecorded) })
+	}
+	group.Wait()
+	var errs []error
+	for _, listing := range listings {
+		if listing.err == nil {
 			return nil
 		}
+		errs = append(errs, listing.err)
 	}
 	return errors.Join(errs...)
+}
+
+func (d *Dependencies) deleteCheckpoints(ctx context.Context, location string, names []string) error {
+	if err := d.deleteObjects(ctx, location, names); err != nil {
+		return err
+	}
+	d.Metrics.DeletedObjects.WithLabelValues("checkpoint").Add(float64(len(names)))
+	// In a bucket with versioning, the workers' own deletions leave versions.
+	versions, err := d.Objects.ListDeleted(ctx, location, checkpoint.Prefix)
+	if err != nil {
+		return err
+	}
+	return d.Objects.EraseDeleted(ctx, location, versions)
 }

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metadata/metaapi"
+	"github.com/zorvane/zorvane/internal/controller/ownership"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 )
@@ -42,40 +43,28 @@ func (d *Dependencies) deleteConcurrently(ctx context.Context, location string, 
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("delete %d objects: %w", len(objects), err)
 	}
+	if len(objects) == 0 {
+		return nil
+	}
 	// While versioning is suspended, the reply to a deletion may not show that it left a delete marker.
-	if len(objects) > 0 && len(d.listDeleted(ctx, location, objects[0])) > 0 {
-		return d.Objects.EraseDeleted(ctx, location, objects)
-	}
-	return nil
-}
-
-// listDeleted only logs an error, because a store need not implement versioning.
-func (d *Dependencies) listDeleted(ctx context.Context, location, prefix string) []string {
-	names, err := d.Objects.ListDeletedInParallel(ctx, location, prefix)
-	if err != nil && ctx.Err() == nil {
-		d.Logger.Warn("the versions of deleted objects cannot be listed", "location", location, "error", err)
-	}
-	return names
-}
-
-// checkOwnership returns an error if another cluster has used the bucket. To a new or wrong metastore, every object
-// of that cluster looks like an orphan.
-func (d *Dependencies) checkOwnership(ctx context.Context, inventories []*inventory) error {
-	storageID, err := metastore.EnsureStorageID(ctx, d.Store)
-	if err != nil {
+	versions, err := d.Objects.ListDeletedInParallel(ctx, location, objects[0])
+	if err != nil || len(versions) == 0 {
 		return err
 	}
-	marker, markerCount := metaapi.OwnerPrefix+storageID, 0
+	return d.Objects.EraseDeleted(ctx, location, objects)
+}
+
+// selectOwned returns the successful inventories of the locations at which this cluster may delete. They are valid even with an error.
+func (d *Dependencies) selectOwned(ctx context.Context, inventories []*inventory) ([]*inventory, error) {
+	storageID, err := metastore.EnsureStorageID(ctx, d.Store)
+	if err != nil {
+		return nil, err
+	}
+	inventories = selectSuccessful(inventories)
+	var reachable []string
 	for _, listing := range inventories {
-		for _, owner := range listing.owners {
-			if owner != marker {
-				return fmt.Errorf("orphans are not deleted: location %s has the marker %s of another cluster, and this cluster's is %s", listing.location, owner, marker)
-			}
-			markerCount++
-		}
+		reachable = append(reachable, listing.location)
 	}
-	if markerCount < d.Objects.CopyCount() {
-		_, err = d.Objects.Put(ctx, marker, []byte(storageID))
-	}
-	return err
+	owned, err := ownership.FindOwnedLocations(ctx, d.Objects, storageID, reachable)
+	return slices.DeleteFunc(inventories, func(listing *inventory) bool { return !slices.Contains(owned, listing.location) }), err
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -70,7 +69,6 @@ type inventory struct {
 	unrecorded []string
 	// deleted lists objects that a bucket with versioning keeps behind a delete marker.
 	deleted []string
-	owners  []string
 	// startMarkers is listed first, so the other fields describe the disk of the process that created those markers, or of a later one.
 	startMarkers []string
 }
@@ -154,11 +152,8 @@ func (r *Reconciler) listLocations(ctx context.Context, references ReferenceSet)
 	return inventories, duration
 }
 
-func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, references ReferenceSet) (err error) {
-	if listing.owners, err = r.Objects.ListNames(ctx, listing.location, metaapi.OwnerPrefix); err != nil {
-		return err
-	}
-	err = r.Objects.ListInParallel(ctx, listing.location, packmeta.PackObjectPrefix, min(r.repairDelay, maxResumeTimeout), func(info objstore.Info) error {
+func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, references ReferenceSet) error {
+	err := r.Objects.ListInParallel(ctx, listing.location, packmeta.PackObjectPrefix, min(r.repairDelay, maxResumeTimeout), func(info objstore.Info) error {
 		entry, hasEntry := references.GetEntry(info.Name)
 		if !hasEntry || entry.Revision > references.GetSnapshot() {
 			listing.unrecorded = append(listing.unrecorded, info.Name)
@@ -174,14 +169,13 @@ func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, refer
 
 // deleteOrphans takes the time before which inventories were not listed.
 func (r *Reconciler) deleteOrphans(ctx context.Context, startTime time.Time, inventories []*inventory) error {
-	if err := r.checkOwnership(ctx, inventories); err != nil {
-		return err
-	}
 	locationCount := len(inventories)
-	inventories = selectSuccessful(inventories)
+	inventories, err := r.selectOwned(ctx, inventories)
+	errs := []error{err}
 	var unreferenced []string
 	for _, listing := range inventories {
-		listing.deleted = r.listDeleted(ctx, listing.location, packmeta.PackObjectPrefix)
+		listing.deleted, err = r.Objects.ListDeletedInParallel(ctx, listing.location, packmeta.PackObjectPrefix)
+		errs = append(errs, err)
 		unreferenced = append(append(unreferenced, listing.unrecorded...), listing.deleted...)
 	}
 	// One call serves all locations, because it reads every garbage record.
@@ -193,7 +187,7 @@ func (r *Reconciler) deleteOrphans(ctx context.Context, startTime time.Time, inv
 		}
 	}
 	slices.Sort(allOrphans)
-	errs := []error{err}
+	errs = append(errs, err)
 	filterOrphans := func(objects []string) []string {
 		return slices.DeleteFunc(slices.Clone(objects), func(object string) bool {
 			_, isOrphan := slices.BinarySearch(allOrphans, object)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
-	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -169,10 +168,13 @@ func (p *PayloadCollector) startPayloadCollection(ctx context.Context) (*payload
 	}
 	group.Wait()
 	// The inventory reports a location that fails. Its objects are collected when it returns.
-	if listings = slices.DeleteFunc(listings, func(listing *inventory) bool { return listing.err != nil }); !slices.Contains(hasObjects, true) {
+	if !slices.Contains(hasObjects, true) {
 		return nil, nil
 	}
-	if err := errors.Join(p.checkOwnership(ctx, listings), p.SyncChangeLog(ctx)); err != nil {
+	if listings, err = p.selectOwned(ctx, listings); len(listings) == 0 {
+		return nil, err
+	}
+	if err := p.SyncChangeLog(ctx); err != nil {
 		return nil, err
 	}
 	collection := &payloadCollection{namesByLocation: map[string][]string{}, deletedByLocation: map[string][]string{}}
@@ -185,7 +187,7 @@ func (p *PayloadCollector) startPayloadCollection(ctx context.Context) (*payload
 	return collection, nil
 }
 
-// listPayloads returns the owners of location, and as unrecorded and deleted its objects below floor.
+// listPayloads returns as unrecorded and deleted the objects of location below floor.
 func (p *PayloadCollector) listPayloads(ctx context.Context, location string, floor uint64) (listing *inventory, hasObjects bool) {
 	listing = &inventory{location: location}
 	isBelowFloor := func(name string) bool {
@@ -203,8 +205,11 @@ func (p *PayloadCollector) listPayloads(ctx context.Context, location string, fl
 		return nil
 	})
 	if listing.err == nil || errors.Is(listing.err, errListingFull) {
-		listing.deleted = slices.DeleteFunc(p.listDeleted(ctx, location, objstore.PayloadPrefix), func(name string) bool { return !isBelowFloor(name) })
-		listing.owners, listing.err = p.Objects.ListNames(ctx, location, metaapi.OwnerPrefix)
+		versions, err := p.Objects.ListDeletedInParallel(ctx, location, objstore.PayloadPrefix)
+		if err != nil && ctx.Err() == nil { // The next collection erases them, and this one still frees the space of the others.
+			p.Logger.Warn("the versions of deleted payloads cannot be listed", "location", location, "error", err)
+		}
+		listing.deleted, listing.err = slices.DeleteFunc(versions, func(name string) bool { return !isBelowFloor(name) }), nil
 	}
 	return listing, hasObjects
 }
