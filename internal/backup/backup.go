@@ -177,12 +177,10 @@ func deleteObjects(ctx context.Context, store *objstore.Store, location, name st
 	}); err != nil {
 		return err
 	}
-	return store.EraseDeleted(ctx, location, listDeleted(ctx, store, location, objectPrefix+name+"/"))
-}
-
-// listDeleted returns the objects with the prefix of which only versions remain. While versioning is suspended, the reply to a
-// deletion may not show that it left some.
-func listDeleted(ctx context.Context, store *objstore.Store, location, prefix string) []string {
-	names, _ := store.ListDeleted(ctx, location, prefix) // A store need not implement versioning. The controller's inventory logs the error.
-	return names
+	// While versioning is suspended, the reply to a deletion may not show that it left versions.
+	versions, err := store.ListDeleted(ctx, location, objectPrefix+name+"/")
+	if err != nil {
+		return err
+	}
+	return store.EraseDeleted(ctx, location, versions)
 }

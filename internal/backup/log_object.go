@@ -105,7 +105,11 @@ func pruneLog(ctx context.Context, store *objstore.Store, location, logID string
 		return err
 	}
 	prefix := formatLogPrefix(logID)
-	deleted := slices.DeleteFunc(listDeleted(ctx, store, location, prefix), func(name string) bool {
+	deleted, err := store.ListDeleted(ctx, location, prefix)
+	if err != nil {
+		return err
+	}
+	deleted = slices.DeleteFunc(deleted, func(name string) bool {
 		object := logObject{Object: objstore.Object{Name: name}}
 		return object.parseRevisions(prefix) != nil || object.last >= minRevision
 	})

@@ -46,7 +46,10 @@ func (s *sweep) listObjects(prefix string) listing {
 				result.headers.AddCopy(location, info)
 				return nil
 			})
-			versions, _ := s.Objects.ListDeleted(ctx, location, prefix) // A store need not implement versioning.
+			if err != nil {
+				return err
+			}
+			versions, err := s.Objects.ListDeleted(ctx, location, prefix)
 			mutex.Lock()
 			defer mutex.Unlock()
 			result.names = append(result.names, versions...)

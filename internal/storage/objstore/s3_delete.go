@@ -95,6 +95,8 @@ func (b *s3Backend) ListDeleted(ctx context.Context, prefix, token string) (name
 		return nil, "", nil
 	} else if err != nil {
 		return nil, "", err
+	} else if page.IsTruncated == nil && page.Name == nil {
+		return nil, "", errNotS3
 	}
 	for _, marker := range page.DeleteMarkers {
 		if aws.ToBool(marker.IsLatest) {
