@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // requireQuarantinedRecord checks that the writers' tier has only a pack with two copies whose one record is expected.
@@ -48,6 +49,7 @@ func TestQuarantinedRecordDoesNotKeepBytesOfDeletedTenant(t *testing.T) {
 
 func TestQuarantinedRecordExpiresWithItsTenantsRetention(t *testing.T) {
 	c, first, _ := storagetest.StartWithTwoTenants(t)
+	c.Table = tenant.Logs // A record expires with the longest retention of its tenant.
 	expiring := c.Commit(storagetest.File{Stream: c.CreateTenant("expiring", time.Second), Data: []byte("expired"), IsQuarantined: true})
 	c.Commit(storagetest.File{Stream: first, Data: []byte("retained"), IsQuarantined: true})
 	c.StartCatalog()

@@ -17,7 +17,9 @@ import (
 func getSectionBounds(manifest packmeta.Entry, item int) (first, last *packmeta.Segment) {
 	last = &manifest.Segments[item]
 	// A later OldestRevision can only have a shorter retention.
-	return &packmeta.Segment{Tenant: last.Tenant, OldestRevision: last.NewestRevision, NewestRevision: manifest.Manifest.Sections[item].FirstExpiryRevision}, last
+	earliest := *last
+	earliest.OldestRevision, earliest.NewestRevision = last.NewestRevision, manifest.Manifest.Sections[item].FirstExpiryRevision
+	return &earliest, last
 }
 
 // manifestExpiry is what the summary of a manifest shows about its files.

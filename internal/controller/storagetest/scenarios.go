@@ -10,12 +10,17 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// StartWithTwoTenants marks t as parallel, and starts a cluster with the tenants "first" and "second".
+// StartWithTwoTenants marks t as parallel, and starts a cluster with the tenants "first" and "second". Their streams are a named
+// table with its own retention, which shows code that leaves a table at its zero value, [tenant.Logs].
 func StartWithTwoTenants(t *testing.T) (c *Cluster, first, second packmeta.Stream) {
 	t.Parallel()
 	c = Start(t)
+	var err error
+	c.Table, err = tenant.ParseTable("audit")
+	require.NoError(t, err)
 	return c, c.CreateTenant("first", 0), c.CreateTenant("second", 0)
 }
 

@@ -52,6 +52,8 @@ type Cluster struct {
 	Catalog   *catalogclient.Client
 	// Partition is the only data partition.
 	Partition clusterview.Partition
+	// Table is used by CreateTenant.
+	Table tenant.Table
 	// Config is used by StartCatalog. By default only forced compaction runs, and garbage is collected at once.
 	Config controller.Config
 	// ManifestCacheSize is used by StartCatalog. By default every listing reads its manifests.
@@ -165,13 +167,16 @@ func (c *Cluster) StartWriter(claimRecord func(context.Context, *payload.QueuedP
 	c.register(n.Role, n.Name, n.URL, func() { n.Close() })
 }
 
-// CreateTenant creates or updates a tenant with a query timeout that does not delay garbage collection, and returns
-// its logs. A zero retention is the default.
+// CreateTenant creates or updates a tenant with a query timeout that does not delay garbage collection, and returns its c.Table. Only that
+// table gets retention, unless it is built in. A zero retention is the default.
 func (c *Cluster) CreateTenant(id string, retention time.Duration) packmeta.Stream {
-	limits := tenant.Limits{QueryTimeout: tenant.Duration(time.Second), Retention: tenant.Duration(retention)}
-	created, err := c.Metastore.PutTenant(c.t.Context(), id, limits.WithDefaults())
+	limits := tenant.Limits{QueryTimeout: tenant.Duration(time.Second), Retention: tenant.Duration(retention)}.WithDefaults()
+	if !c.Table.IsBuiltin() {
+		limits.Tables, limits.Retention = tenant.DeclaredTables{c.Table: {Retention: limits.Retention}}, tenant.Limits{}.WithDefaults().Retention
+	}
+	created, err := c.Metastore.PutTenant(c.t.Context(), id, limits)
 	require.NoError(c.t, err)
-	return packmeta.Stream{Tenant: created.Ref(), Table: tenant.Logs}
+	return packmeta.Stream{Tenant: created.Ref(), Table: c.Table}
 }
 
 // File is the contents of one segment.
