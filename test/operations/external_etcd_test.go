@@ -37,7 +37,7 @@ func (d *deployment) setEtcdCertificate(certificatePath, keyPath string) {
 
 // TestMoveFromAnExternalEtcd follows "Move from an external etcd" in CHANGELOG.md.
 func TestMoveFromAnExternalEtcd(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
+	previousBinary := getReleaseBinary(t, 2)
 	t.Parallel()
 	d := newDeployment(t)
 	d.binary = previousBinary

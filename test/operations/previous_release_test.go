@@ -1,25 +1,36 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/platform/release"
 )
 
-// getPreviousBinary returns the path of a build of the release of cluster version 2, or skips the test.
-func getPreviousBinary(t *testing.T) string {
-	path := os.Getenv("ZORVANE_PREVIOUS_BINARY")
+// getReleaseBinary returns the path of a build of the release that introduced clusterVersion, or skips the test.
+func getReleaseBinary(t *testing.T, clusterVersion int) string {
+	variable := fmt.Sprint("ZORVANE_RELEASE_BINARY_", clusterVersion)
+	path := os.Getenv(variable)
 	if path == "" {
-		t.Skip("ZORVANE_PREVIOUS_BINARY does not name a build of the release of cluster version 2")
+		t.Skipf("%s does not name a build of the release of cluster version %d", variable, clusterVersion)
 	}
 	return path
 }
 
-func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
+func TestRollingUpgradeFromEarlierReleasesUnderLoad(t *testing.T) {
+	t.Parallel()
+	for version := release.MinClusterVersion; version < release.MaxClusterVersion; version++ {
+		t.Run(fmt.Sprint("version-", version), func(t *testing.T) { testRollingUpgrade(t, version) })
+	}
+}
+
+func testRollingUpgrade(t *testing.T, previousVersion int) {
+	previousBinary, nextVersion := getReleaseBinary(t, previousVersion), fmt.Sprint(previousVersion+1)
 	t.Parallel()
 	d := newDeployment(t)
 	d.binary, d.usesBulkPath, d.environment["COMPACTION_INTERVAL"] = previousBinary, true, "5s"
@@ -28,8 +39,15 @@ func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
 	allNodes := slices.Concat(metastoreNodes, objectStoreNodes, clientNodes, []string{"compactor-1"})
 	firstNodes := slices.DeleteFunc(slices.Clone(allNodes), func(name string) bool { return name != getRole(name)+"-0" })
 	a := d.createAccount("retried")
-	// Each step is followed by a retry of every earlier request of a.
+	var private *privacyAccount
+	if previousVersion >= release.ClusterVersion3 {
+		private = d.createPrivacyAccount("private")
+	}
+	// Each step is followed by a retry of every earlier request.
 	requireRetriesAreDropped := func() {
+		if private != nil {
+			private.runRound()
+		}
 		for index := range a.eventCount {
 			a.sendEvent(index)
 		}
@@ -47,13 +65,13 @@ func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
 	d.rollNodes(previousBinary, firstNodes...)
 	requireRetriesAreDropped()
 	d.runCommand("verify", "--depth", "decode")
-	_, stderr, err := runWithTimeout(t, d.newCommand("cluster", "raise-version", "3"))
+	_, stderr, err := runWithTimeout(t, d.newCommand("cluster", "raise-version", nextVersion))
 	require.Error(t, err)
 	require.Contains(t, stderr, "nodes_outdated")
 
 	d.rollNodes("", firstNodes...)
-	d.runCommand("cluster", "raise-version", "3")
-	require.Regexp(t, "CLUSTER VERSION +3", d.runCommand("status", "--wait", "2m"))
+	d.runCommand("cluster", "raise-version", nextVersion)
+	require.Regexp(t, "CLUSTER VERSION +"+nextVersion, d.runCommand("status", "--wait", "2m"))
 	requireRetriesAreDropped()
 	load.finish()
 	d.runCommand("verify", "--depth", "decode")
@@ -62,5 +80,5 @@ func TestRollingUpgradeFromThePreviousReleaseUnderLoad(t *testing.T) {
 	d.binary = previousBinary
 	d.startNode("catalog-0")
 	require.Equal(t, 1, d.waitForExit("catalog-0"))
-	require.Contains(t, readFile(t, filepath.Join(d.directory, "catalog-0.log")), "the cluster version is 3")
+	require.Contains(t, readFile(t, filepath.Join(d.directory, "catalog-0.log")), "the cluster version is "+nextVersion)
 }

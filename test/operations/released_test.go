@@ -164,7 +164,9 @@ func checkReleaseFixture(t *testing.T, directory string) {
 	requireFixtureEvents(t, c)
 
 	// The released claims suppress the retries, and compaction reads the released files, before and after each raise of the version.
-	for version := release.MinClusterVersion; version <= release.MaxClusterVersion; version++ {
+	status, err := cluster.Admin.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	for version := max(status.ClusterVersion, release.MinClusterVersion); version <= release.MaxClusterVersion; version++ {
 		waitUntil(t, fmt.Sprint("the cluster version is ", version), func(ctx context.Context) error { return cluster.Admin.RaiseClusterVersion(ctx, version) })
 		for index := range fixtureRequestCount {
 			account.sendRequest(t, c, index)

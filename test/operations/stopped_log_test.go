@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The previous release stops its change log with --backup-interval 0.
+// Release 0.2.0 stops its change log with --backup-interval 0.
 func TestUpgradeStartsAStoppedChangeLogAgain(t *testing.T) {
 	d := newSmallDeployment(t, nil, nil)
-	d.binary = getPreviousBinary(t)
+	d.binary = getReleaseBinary(t, 2)
 	d.startAllNodes()
 	a := d.createAccount("acme")
 	earlierBackup := strings.TrimSpace(d.runCommand("metastore-admin", "backup"))
