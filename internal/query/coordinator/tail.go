@@ -27,7 +27,8 @@ const (
 // sharedTails runs the polls of equal tails once. Their cursors differ, because snapshots advance with every commit of the cluster,
 // but few distinct sets of the tenant's files lie between those.
 //
-// Invariant: each poll makes its own listing, and gets a result only of the same plan over exactly the files of that listing.
+// Invariant: each poll makes its own listing, and gets a result only of the same plan over exactly the files of that listing,
+// with the same deletions.
 type sharedTails struct {
 	results *cache.Cache[string, *queryresult.Result]
 	running singleflight.Group
@@ -38,6 +39,11 @@ func computeTailKey(e *execution, files []catalogclient.File) string {
 	fmt.Fprintf(hash, "%v %q %q %v %v", e.request.Tenant.Ref(), e.request.Query.SQL, e.request.Query.Cursor, e.plan.TimeRange, e.plan.GetCacheKey())
 	for index := range files {
 		fmt.Fprintf(hash, " %v", files[index].ID())
+		if deletions := files[index].Deletions; deletions != nil {
+			for _, hiding := range *deletions {
+				fmt.Fprintf(hash, " -%q", hiding.Object)
+			}
+		}
 	}
 	return string(hash.Sum(nil))
 }
