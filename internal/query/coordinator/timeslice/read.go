@@ -64,12 +64,21 @@ type updateState struct {
 	// firstStart is the start of that query, and firstRowCount the rows of its files.
 	firstStart, firstRowCount int64
 	// stepped is closed and replaced after each step of a fill.
-	stepped     chan struct{}
-	clientCount int
+	stepped chan struct{}
+	// startedStepCount numbers the steps. lastStep is the last one that has succeeded.
+	startedStepCount int
+	lastStep         finishedStep
+	clientCount      int
 	// abandonTimer runs while an update has no client.
 	abandonTimer *time.Timer
 	// division is nil unless one is running.
 	division *division
+}
+
+// finishedStep says which queries may preview the slices that a step has published.
+type finishedStep struct {
+	number  int
+	isStale bool
 }
 
 func newUpdateState() updateState {
@@ -101,7 +110,7 @@ type outcome struct {
 func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	s, lock := w.store, w.window.lock
 	var waiting *waiter
-	w.addClient(request.Plan.TimeRange.Min)
+	earlierStepCount := w.addClient(request.Plan.TimeRange.Min)
 	defer func() { w.removeClient(ctx, waiting) }()
 	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
 	startUpdate := func() {
@@ -146,18 +155,20 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 		case err := <-waiting.dropped:
 			return nil, err
 		case <-stepped:
-			w.preview(request)
+			w.preview(request, earlierStepCount)
 		}
 	}
 }
 
-func (w *Window) addClient(start int64) {
+// addClient returns the number of steps that have started before the client.
+func (w *Window) addClient(start int64) (earlierStepCount int) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	w.window.clientCount++
 	if w.window.stopAbandonTimerLocked(); w.window.supersedeFirstScan != nil && start != w.window.firstStart {
 		w.window.supersedeFirstScan()
 	}
+	return w.window.startedStepCount
 }
 
 func (w *window) stopAbandonTimerLocked() {
@@ -219,15 +230,17 @@ func (w *Window) removeClient(ctx context.Context, waiting *waiter) {
 	shared.abandonTimer = time.AfterFunc(abandonTimeout, shared.cancelUpdate)
 }
 
-func (w *Window) preview(request Request) {
+// preview publishes the window's slices only if their snapshot could be that of request. The first earlierStepCount steps listed their
+// files before request arrived, so they can lack a commit or a deletion that precedes it.
+func (w *Window) preview(request Request, earlierStepCount int) {
 	if request.Preview == nil {
 		return
 	}
 	w.store.mutex.Lock()
-	set := w.window.set.clone()
+	set, step := w.window.set.clone(), w.window.lastStep
 	w.store.mutex.Unlock()
 	covered := request.Plan.TimeRange
-	if len(set.spans) == 0 {
+	if oldest, _ := set.getSnapshots(); len(set.spans) == 0 || step.number <= earlierStepCount || step.isStale && !request.AllowStale || oldest < request.MinSnapshot {
 		return
 	}
 	first := len(set.spans) - 1
@@ -279,6 +292,9 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	// After its first slice, a window deserves an early checkpoint even if its fill took one step.
 	wasSeed := len(u.set.leaves) <= 1 && u.set.cutoff == nil
 	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
+		s.mutex.Lock()
+		shared.startedStepCount++
+		s.mutex.Unlock()
 		if isComplete, err = u.runStep(ctx); err != nil {
 			return nil, w.classifyError(ctx, err)
 		}
@@ -287,7 +303,7 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 		if u.stats.FilesScanned > 0 {
 			shared.owner.noteChange(u.isFill || wasSeed && len(u.set.leaves) > 2)
 		}
-		if !isComplete {
+		if shared.lastStep = (finishedStep{shared.startedStepCount, u.listing.IsStale}); !isComplete {
 			close(shared.stepped)
 			shared.stepped = make(chan struct{})
 		}
