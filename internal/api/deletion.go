@@ -6,7 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// DeletionRequest is the body of POST /v1/deletions. It needs a table, and Where or Search. End defaults to the time of the request.
+// DeletionRequest is the body of POST /v1/deletions. It needs a table, and Where or Search. End defaults to the greatest _time.
 type DeletionRequest struct {
 	EventFilter
 	// DryRun only counts the matching events.

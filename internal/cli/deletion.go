@@ -50,7 +50,7 @@ func (c *deletionCreateCommand) Run(ctx context.Context, streams Streams) error 
 	}
 	if err == nil && request.DryRun && !c.DryRun {
 		if err = c.confirmDeletion(ctx, streams, tenantClient, deletion); err == nil {
-			request.DryRun, request.End = false, deletion.End // No newer event than those that were counted is deleted.
+			request.DryRun = false
 			deletion, err = tenantClient.DeleteEvents(ctx, request)
 		}
 	}

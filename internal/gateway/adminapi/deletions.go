@@ -118,7 +118,7 @@ func (d *deletionCall) countEvents(ctx context.Context) (snapshot int64, err err
 		return 0, err
 	}
 	d.reply.CreatedAt = clock.Now().UTC()
-	d.filter.End = cmp.Or(d.filter.End, new(d.reply.CreatedAt))
+	d.filter.End = cmp.Or(d.filter.End, new(time.Unix(0, catalogclient.MaxTime).UTC())) // The snapshot bounds a deletion, and no _time does.
 	count, response, err := d.count(ctx, d.caller, d.filter, func(request *queryclient.Request) {
 		request.MinSnapshot, d.query = snapshot, request.Query
 	})

@@ -53,7 +53,7 @@ const columns = [
   { title: 'ID', getValue: ({ id }) => id },
 ];
 
-/** Asks for the tenant's ID, and deletes the events that a dry run has counted.
+/** Asks for the tenant's ID, and deletes the events of a request whose dry run has counted them.
  * @param {DeletionRequest} request @param {Deletion} counted @param {() => unknown} onDelete */
 function confirmDeletion(request, counted, onDelete) {
   const answer = createElement('input', { required: true });
@@ -65,7 +65,7 @@ function confirmDeletion(request, counted, onDelete) {
   ];
   openConfirmation('Delete events', children, 'Delete', async () => {
     if (answer.value.trim() !== getTenantId()) throw new Error(`nothing was deleted: type ${getTenantId()} to confirm`);
-    const { matched } = await requestJson('POST', 'v1/deletions', { body: { ...request, end: counted.end }, headers });
+    const { matched } = await requestJson('POST', 'v1/deletions', { body: request, headers });
     showToast(`${formatEventCount(matched)} deleted`);
     onDelete();
   });
