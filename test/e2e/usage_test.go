@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/url"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -12,7 +15,9 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
@@ -26,11 +31,26 @@ func sumUsage(ctx context.Context, t *testing.T, caller *client.Client, path str
 	return sum
 }
 
+func hasRepeatedQuery(t *testing.T, cluster *devclustertest.Cluster, worker devcluster.Node) bool {
+	endpoints, err := devcluster.LoadEndpoints(cluster.Directory)
+	require.NoError(t, err)
+	credentials, err := rpc.NewCredentials(endpoints.Secret)
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, worker.InternalURL+"/metrics", http.NoBody)
+	require.NoError(t, err)
+	response, err := rpc.NewClient(credentials).Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(metrics), "\nzorvane_query_repeats_total ")
+	return !strings.Contains(string(metrics), "\nzorvane_query_repeats_total 0\n")
+}
+
 func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	t.Parallel()
 	// With this sweep interval, only a forced compaction and a stopping query worker update the usage.
-	// With more query workers, a gateway can repeat a slow query, which then counts on each.
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--query-workers", "1"}, Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
 	ctx, urls := t.Context(), cluster.GetGatewayURLs()[:1]
 	admin := client.New(client.Config{URLs: urls, Token: devclustertest.AdminToken})
 	key := cluster.CreateTenant("acme", map[string]any{"event_id_field": "id"})
@@ -76,11 +96,20 @@ func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	require.Equal(t, "6", string(response.Rows[0][0]))
 	_, err = once.Query(ctx, api.QueryRequest{SQL: "SELECT FROM"})
 	require.Equal(t, http.StatusBadRequest, client.GetStatus(err))
-	for _, worker := range cluster.ListNodes("query-worker") {
+	workers := cluster.ListNodes("query-worker")
+	isRepeated := slices.ContainsFunc(workers, func(worker devcluster.Node) bool { return hasRepeatedQuery(t, cluster, worker) })
+	for _, worker := range workers {
 		cluster.SignalNode(worker.Name, syscall.SIGTERM)
 	}
-	require.Eventually(t, func() bool { return sumUsage(ctx, t, own, client.TenantUsagePath).Queries == 1 }, devclustertest.Timeout, pollInterval)
-	require.InDelta(t, response.Stats.CPUMS/1000, sumUsage(ctx, t, own, client.TenantUsagePath).CPUSeconds, 2e-6)
+	for _, worker := range workers {
+		require.Eventually(t, func() bool { return cluster.GetNode(worker.Name).PID != worker.PID }, devclustertest.Timeout, pollInterval)
+	}
+	if isRepeated { // Only the first attempt is billed, which may have been cancelled before it ran.
+		require.LessOrEqual(t, sumUsage(ctx, t, own, client.TenantUsagePath).Queries, int64(1))
+	} else {
+		require.Eventually(t, func() bool { return sumUsage(ctx, t, own, client.TenantUsagePath).Queries == 1 }, devclustertest.Timeout, pollInterval)
+		require.InDelta(t, response.Stats.CPUMS/1000, sumUsage(ctx, t, own, client.TenantUsagePath).CPUSeconds, 2e-6)
+	}
 
 	_, err = admin.DeleteTenant(ctx, "acme")
 	require.NoError(t, err)

@@ -22,9 +22,13 @@ func (p *queryProgress) setBilledTable(compiled *plan.Plan) {
 	p.update(func() { p.billedTable = &table })
 }
 
-// recordCost adds a query that has ended to its tenant's usage, unless it was refused before it ran, the cluster has failed it, or it is
-// a readiness check.
+// recordCost adds a query that has ended to its tenant's usage, unless it was refused before it ran, the cluster has failed it, it
+// repeats another attempt, or it is a readiness check.
 func (c *Coordinator) recordCost(query *runningQuery, response *queryclient.Response, err error) {
+	if query.request.IsRepeat {
+		c.metrics.repeats.Inc()
+		return
+	}
 	if err != nil && !errors.Is(err, context.Canceled) && apierror.From(err).Class.HTTPStatus() >= http.StatusTooManyRequests {
 		return
 	}

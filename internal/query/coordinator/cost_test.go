@@ -13,17 +13,21 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/usage"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/querycost"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
-// Each coordinator bills the attempt that it has run, and does not know whether the gateway has used its response.
-func TestKnownBugHedgedQueryIsBilledForEachAttempt(t *testing.T) {
+func TestQueryOfSeveralAttemptsIsBilledOnce(t *testing.T) {
+	t.Run("after stalls", func(t *testing.T) { checkRepeatedQueryIsBilledOnce(t, false) })
+	t.Run("after a refusal and a stall", func(t *testing.T) { checkRepeatedQueryIsBilledOnce(t, true) })
+}
+
+func checkRepeatedQueryIsBilledOnce(t *testing.T, isFirstAttemptRefused bool) {
 	storage, _ := createStorage(t, tinyFile)
 	var records []clusterview.Node
 	var view atomic.Pointer[clusterview.View]
@@ -48,8 +52,11 @@ func TestKnownBugHedgedQueryIsBilledForEachAttempt(t *testing.T) {
 	})
 	sendQuery := client.SendQuery
 	client.SendQuery = func(ctx context.Context, node routing.Node, request *queryclient.Request) (*queryclient.Response, error) {
+		if isFirstAttemptRefused && endedCount.CompareAndSwap(0, 1) {
+			return nil, apierror.New(apierror.Unavailable, worker.CodeStoreUnavailable, "no object store answers")
+		}
 		response, err := sendQuery(ctx, node, request)
-		if err == nil && !knownbugs.IsControl() && endedCount.Add(1) < routing.MaxAttempts {
+		if err == nil && endedCount.Add(1) < routing.MaxAttempts {
 			stalledNames.Store(node.Name, true)
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -71,6 +78,6 @@ func TestKnownBugHedgedQueryIsBilledForEachAttempt(t *testing.T) {
 			return nil
 		}))
 	}
-	require.Positive(t, billed.Queries)
-	knownbugs.ReportResult(t, billed.Queries > 1, "one query is billed %d times: expected 1", billed.Queries)
+	require.EqualValues(t, routing.MaxAttempts, endedCount.Load())
+	require.EqualValues(t, 1, billed.Queries)
 }

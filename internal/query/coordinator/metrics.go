@@ -13,6 +13,7 @@ type metrics struct {
 	queries, restarts                     *prometheus.CounterVec
 	duration                              prometheus.Histogram
 	movedTasks, mergeTasks, memoryRetries prometheus.Counter
+	repeats                               prometheus.Counter
 	waitingFills                          prometheus.Gauge
 	sharedScans, sharedScanMembers        prometheus.Counter
 }
@@ -26,6 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		duration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "zorvane_query_duration_seconds", Help: "Duration of successful queries, including the wait for a slot.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 19),
+		}),
+		repeats: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_query_repeats_total", Help: "Queries that a gateway repeated here because another worker did not respond. They are not billed again.",
 		}),
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",

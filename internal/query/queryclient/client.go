@@ -89,6 +89,8 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 	request.ID = rand.Text()
 	// Bit i of redirectedAttempts is set once attempt i, counted from 0, has been redirected.
 	var attemptCount, redirectedAttempts atomic.Uint32
+	// isBilled is set while one attempt is running without IsRepeat, or may have been billed.
+	var isBilled atomic.Bool
 	response, err := routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
 		attempt, sent := attemptCount.Add(1)-1, new(*request)
 		if request.OnProgress != nil {
@@ -96,8 +98,11 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 				return bits.OnesCount32(redirectedAttempts.Load()>>(attempt+1)) == int(attemptCount.Load()-attempt-1)
 			})
 		}
-		sent.AcceptsRedirect = redirectedAttempts.Load() == 0
+		sent.AcceptsRedirect, sent.IsRepeat = redirectedAttempts.Load() == 0, isBilled.Swap(true)
 		response, err := c.SendQuery(ctx, node, sent)
+		if !sent.IsRepeat && ctx.Err() == nil && isRefusal(err) {
+			isBilled.Store(false)
+		}
 		if apierror.HasCode(err, routing.CodeRedirected) {
 			redirectedAttempts.Or(1 << attempt)
 		}
@@ -107,6 +112,12 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 		response.ID = request.ID
 	}
 	return response, err
+}
+
+// isRefusal reports whether err is a coordinator's own report of an outage, for which it bills nothing.
+func isRefusal(err error) bool {
+	failure := apierror.From(err)
+	return failure != nil && failure.Class == apierror.Unavailable && failure.Code != rpc.CodeUnreachable
 }
 
 // ListWorkers returns the names of the workers in a tenant's smallest shard, in order of preference.

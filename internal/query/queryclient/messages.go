@@ -31,6 +31,8 @@ type Request struct {
 	IsPaired bool
 	// AcceptsRedirect lets a worker that is not the first of the tenant's shard return routing.ErrRedirected. Client sets it.
 	AcceptsRedirect bool `cbor:",omitempty"`
+	// IsRepeat marks an attempt that follows one that another coordinator may bill, so it is not billed. Client sets it.
+	IsRepeat bool `cbor:",omitempty"`
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
