@@ -22,6 +22,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/querycost"
@@ -90,6 +91,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	}}
 	t.usage = metering.NewRecorder(metering.Dependencies{
 		Entries: c.Entries, Views: c.Views, Objects: c.Objects, Swapper: swapper, AcquireName: rewriter.AcquireName, GetTime: t.clock.GetTime, Logger: c.Logger,
+		ReadWallTime: clock.Now,
 		CollectCosts: func(ctx context.Context, url string, stored *packmeta.UsageCursor) (*querycost.Costs, error) {
 			return querycost.CollectProcedure.Call(ctx, c.rpc, url, stored)
 		},

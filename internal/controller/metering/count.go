@@ -23,13 +23,17 @@ func listMeteredEntries(entries *packmeta.EntrySet) (metered []packmeta.Entry) {
 }
 
 // addCommits adds the entries after countedRevision to the hours of their commits, with their removed segments, and returns their number.
-func addCommits(totals usage.Totals, entries []packmeta.Entry, countedRevision int64, now clustertime.Reading) (count int) {
+// A commit that the log of now has not dated belongs to currentHour.
+func addCommits(totals usage.Totals, entries []packmeta.Entry, countedRevision int64, now clustertime.Reading, currentHour usage.Hour) (count int) {
 	for _, entry := range entries {
 		if !entry.HasUncountedUsage(countedRevision) {
 			continue
 		}
 		count++
-		hour := usage.GetHour(now.Log.FindCommit(entry.Revision, now.Now).WallTime)
+		hour := currentHour
+		if entry.Revision <= now.Log.GetLastSnapshot() {
+			hour = usage.GetHour(now.Log.FindCommit(entry.Revision, now.Now).WallTime)
+		}
 		for item := range entry.Segments {
 			segment := &entry.Segments[item]
 			totals.GetCounts(getKey(segment.Stream()), hour).Add(usage.Counts{Events: segment.RowCount, IngestedBytes: entry.IngestedBytes[item]})

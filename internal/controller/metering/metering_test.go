@@ -54,8 +54,9 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 func (s *simulation) startTerm() {
 	s.recorder = NewRecorder(Dependencies{
 		Entries: s, Views: s, Objects: s.objects, Swapper: swap.NewSwapper(s, s, nil), Logger: slog.New(slog.DiscardHandler),
-		GetTime:     func() clustertime.Reading { return s.time },
-		AcquireName: func(context.Context) (string, func(), error) { return packmeta.NewObjectName(int64(1)), func() {}, nil },
+		GetTime:      func() clustertime.Reading { return s.time },
+		ReadWallTime: func() time.Time { return s.time.Now.WallTime },
+		AcquireName:  func(context.Context) (string, func(), error) { return packmeta.NewObjectName(int64(1)), func() {}, nil },
 		CollectCosts: func(ctx context.Context, _ string, stored *packmeta.UsageCursor) (*querycost.Costs, error) {
 			costs, err := s.costs.CollectCosts(ctx, stored)
 			if s.random.Float64() < s.faultRate {

@@ -56,6 +56,8 @@ type Dependencies struct {
 	// CollectCosts calls [querycost.CollectProcedure] on the node at url.
 	CollectCosts func(ctx context.Context, url string, stored *packmeta.UsageCursor) (*querycost.Costs, error)
 	GetTime      func() clustertime.Reading
+	// ReadWallTime differs from the time of GetTime after an outage of the metastore.
+	ReadWallTime func() time.Time
 	Logger       *slog.Logger
 }
 
@@ -88,10 +90,12 @@ func (r *Recorder) UpdateUsage(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	// The snapshot follows the times, so it has each commit of an earlier hour.
+	wallTime, now := r.ReadWallTime(), r.GetTime()
 	if err := r.Entries.Sync(ctx); err != nil {
 		return err
 	}
-	entries, now := r.Entries.CloneEntries(), r.GetTime()
+	entries := r.Entries.CloneEntries()
 	head := packmeta.FindUsageHead(slices.Collect(maps.Values(entries.ByTier[packmeta.TierUsage])))
 	r.Swapper.SetCountedRevision(head.Usage.CountedRevision)
 	commits := listMeteredEntries(entries)
@@ -99,19 +103,19 @@ func (r *Recorder) UpdateUsage(ctx context.Context) error {
 	if now.Now.IsZero() || r.Views.GetView().ClusterVersion < release.ClusterVersion3 && len(commits) == 0 {
 		return nil
 	}
-	if err := r.replaceHead(ctx, head, entries, commits, now); err != nil {
+	if err := r.replaceHead(ctx, head, entries, commits, now, wallTime); err != nil {
 		return err
 	}
 	return r.deleteEmptyEntries(ctx, commits)
 }
 
 // replaceHead adds the usage since head to it, or to a new head if the hour has changed.
-func (r *Recorder) replaceHead(ctx context.Context, head packmeta.Entry, entries *packmeta.EntrySet, commits []packmeta.Entry, now clustertime.Reading) error {
-	next := packmeta.Usage{Sequence: head.Usage.Sequence + 1, CountedRevision: entries.Snapshot, Hour: usage.GetHour(now.Now.WallTime)}
+func (r *Recorder) replaceHead(ctx context.Context, head packmeta.Entry, entries *packmeta.EntrySet, commits []packmeta.Entry, now clustertime.Reading, wallTime time.Time) error {
+	next := packmeta.Usage{Sequence: head.Usage.Sequence + 1, CountedRevision: entries.Snapshot, Hour: usage.GetHour(wallTime)}
 	totals, previousData := r.readHead(ctx, head, next.Hour)
-	commitCount := addCommits(totals, commits, head.Usage.CountedRevision, now)
+	commitCount := addCommits(totals, commits, head.Usage.CountedRevision, now, next.Hour)
 	setStoredBytes(totals, entries, next.Hour)
-	next.QueryCursors = r.addQueryCosts(ctx, totals, head.Usage.QueryCursors)
+	next.QueryCursors = r.addQueryCosts(ctx, totals, head.Usage.QueryCursors, usage.GetHour(wallTime.Add(updateTimeout-usage.FinalityDelay)))
 	encoder := totals.Encode()
 	if commitCount == 0 && bytes.Equal(encoder.Data, previousData) {
 		return nil
@@ -153,8 +157,9 @@ func (r *Recorder) readHead(ctx context.Context, head packmeta.Entry, hour usage
 	return totals, data
 }
 
-// addQueryCosts adds the batches after stored to totals, and returns the cursors that follow them.
-func (r *Recorder) addQueryCosts(ctx context.Context, totals usage.Totals, stored map[string]packmeta.UsageCursor) map[string]packmeta.UsageCursor {
+// addQueryCosts adds the batches after stored to totals, and returns the cursors that follow them. firstOpenHour is the first that is
+// not final by the end of the update, and gets the costs of earlier hours.
+func (r *Recorder) addQueryCosts(ctx context.Context, totals usage.Totals, stored map[string]packmeta.UsageCursor, firstOpenHour usage.Hour) map[string]packmeta.UsageCursor {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	workers := r.Views.GetView().ListNodes(routing.Role)
@@ -171,7 +176,7 @@ func (r *Recorder) addQueryCosts(ctx context.Context, totals usage.Totals, store
 		cursors[worker.Name] = stored[worker.Name]
 		if costs := replies[index]; costs != nil && len(costs.Series) > 0 {
 			cursors[worker.Name] = costs.Cursor
-			if err := totals.AddEncoded(costs.Series); err != nil {
+			if err := totals.AddEncodedFrom(costs.Series, firstOpenHour); err != nil {
 				r.Logger.Error("query costs were discarded", "node", worker.Name, "error", err)
 			}
 		}

@@ -102,6 +102,11 @@ func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(
 	return err
 }
 
+func newIncompleteSnapshotError(snapshot int64) error {
+	return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable,
+		"the metadata store was restored, and snapshot %d can lack events until finish-restore has run and the writers have committed the queue", snapshot)
+}
+
 // writeListing returns an *apierror.Error only if it has written nothing. After any other error the client sees a short stream.
 func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEncoder, request *catalogclient.ListRequest, isStale bool) error {
 	var selected selection
@@ -135,8 +140,7 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 	}
 	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {
 		// Not even a stale listing may use it: its number is higher than that of snapshots with more events.
-		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable,
-			"the metadata store was restored, and snapshot %d can lack events until finish-restore has run and the writers have committed the queue", selected.header.Snapshot)
+		return newIncompleteSnapshotError(selected.header.Snapshot)
 	}
 	if selected.header.IsStale = isStale; isStale {
 		s.listings.WithLabelValues("stale").Inc()

@@ -4,10 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/usage"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -21,9 +24,29 @@ func (x *Index) ListUsageEntries() []packmeta.Entry {
 	return slices.Collect(maps.Values(x.entries[packmeta.TierUsage]))
 }
 
+// checkUsageIsCounted fails if the usage of an hour of selection is due to be final at now, and the next update could still add commits to it.
+func (x *Index) checkUsageIsCounted(selection *usage.Selection, now time.Time) error {
+	head := packmeta.FindUsageHead(x.ListUsageEntries()).Usage
+	if max(head.Hour, selection.FirstHour) > min(usage.GetHour(now.Add(-usage.FinalityDelay))-1, selection.LastHour) {
+		return nil
+	}
+	for entry := range x.Entries(packmeta.TierWriter, packmeta.TierFinal) {
+		if entry.HasUncountedUsage(head.CountedRevision) {
+			return apierror.New(apierror.Unavailable, catalogclient.CodeUsageNotCounted, "the commits after snapshot %d are not counted yet, and may belong to an hour that has ended", head.CountedRevision)
+		}
+	}
+	return nil
+}
+
 // serveUsage serves [catalogclient.UsageProcedure].
 func (s *server) serveUsage(ctx context.Context, selection *usage.Selection) (*usage.Page, error) {
 	if _, err := s.establishSnapshot(ctx, false); err != nil {
+		return nil, err
+	}
+	if snapshot := s.replica.GetVersion().Snapshot; snapshot < s.replica.completeSnapshot.Load() {
+		return nil, newIncompleteSnapshotError(snapshot)
+	}
+	if err := s.replica.checkUsageIsCounted(selection, clock.Now()); err != nil {
 		return nil, err
 	}
 	flow := objstore.MaintenanceFlow

@@ -6,6 +6,7 @@ package usage
 
 import (
 	"cmp"
+	"math"
 	"strings"
 	"time"
 
@@ -17,6 +18,9 @@ type Hour = int64
 
 // GetHour returns the hour that contains t.
 func GetHour(t time.Time) Hour { return t.Truncate(time.Hour).Unix() / 3600 }
+
+// FinalityDelay is the time after its end from which the usage of an hour does not change.
+const FinalityDelay = time.Minute
 
 // GetHourStart is the inverse of GetHour, in UTC.
 func GetHourStart(hour Hour) time.Time { return time.Unix(hour*3600, 0).UTC() }
@@ -82,10 +86,13 @@ func (t Totals) GetCounts(key Key, hour Hour) *Counts {
 }
 
 // AddEncoded adds encoded series to t.
-func (t Totals) AddEncoded(data []byte) error {
+func (t Totals) AddEncoded(data []byte) error { return t.AddEncodedFrom(data, math.MinInt64) }
+
+// AddEncodedFrom is AddEncoded, but adds the rows of hours before firstHour to that hour.
+func (t Totals) AddEncodedFrom(data []byte, firstHour Hour) error {
 	return VisitSeries(data, func(series Series) error {
 		for _, row := range series.Rows {
-			t.GetCounts(series.Key, row.Hour).Add(row.Counts)
+			t.GetCounts(series.Key, max(row.Hour, firstHour)).Add(row.Counts)
 		}
 		return nil
 	})
