@@ -262,7 +262,7 @@ paths:
 
         HTTP/1.0 cannot mark a transfer as incomplete, so it gets 400. In nginx, set proxy_http_version 1.1. A client that must use HTTP/1.0 sets
         allow_http_1_0, and checks that the last line ends in a newline, which that of a failed export never does.
-        So must an HTTP/1.0 client whose proxy forwards its request as HTTP/1.1, because the gateway cannot detect that.
+        The gateway learns of an HTTP/1.0 client behind a proxy only from the Via header. Through deploy/haproxy.cfg, a client that offers only HTTP/2 gets 505.
       tags: [query]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}}
       responses:

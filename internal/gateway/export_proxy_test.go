@@ -35,3 +35,14 @@ func TestExportOverHTTP10IsRefusedBehindTheLoadBalancer(t *testing.T) {
 		require.NoError(t, connection.Close())
 	}
 }
+
+func TestExportIsRefusedIfViaNamesHTTP10(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	for via, expectedText := range map[string]string{"1.0 squid": "allow_http_1_0", "2 edge, HTTP/1.0 nginx": "allow_http_1_0", "1.1 proxy (Name/1.0 beta)": "table"} {
+		refused := c.gateways[0].send(t, http.MethodPost, "/v1/export", key, []byte(`{"table": "none"}`), "Via", via)
+		require.Equal(t, http.StatusBadRequest, refused.status, via)
+		require.Contains(t, refused.body, expectedText, via)
+	}
+}

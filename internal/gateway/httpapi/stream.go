@@ -3,11 +3,22 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"strings"
 )
 
 type tcpSocket interface {
 	io.Closer
 	SetLinger(seconds int) error
+}
+
+// HasHTTP10Hop reports whether the gateway, or a proxy that says so in Via, has received r over HTTP/1.0.
+func HasHTTP10Hop(r *http.Request) bool {
+	for hop := range strings.SplitSeq(strings.Join(r.Header.Values("Via"), ","), ",") {
+		if strings.HasPrefix(strings.TrimPrefix(strings.TrimSpace(hop), "HTTP/"), "1.0 ") {
+			return true
+		}
+	}
+	return !r.ProtoAtLeast(1, 1)
 }
 
 // StreamReply calls writeBody, which writes a body of unknown length. If that fails, it aborts the handler so that the client sees a broken transfer.

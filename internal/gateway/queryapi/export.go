@@ -64,7 +64,7 @@ func (q *API) handleExport(w http.ResponseWriter, r *http.Request, caller auth.C
 	if e.request.Limit < 0 {
 		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, "limit is %d: expected 0 or more", e.request.Limit)
 	}
-	if !r.ProtoAtLeast(1, 1) && !e.request.AllowHTTP10 {
+	if httpapi.HasHTTP10Hop(r) && !e.request.AllowHTTP10 {
 		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, "an export over HTTP/1.0 can look complete after a failure: "+
 			"use HTTP/1.1 (in nginx, proxy_http_version 1.1), or set allow_http_1_0 and check that the last line ends in a newline")
 	}
