@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,20 +40,22 @@ type user struct {
 	name string
 	// roles has the highest role for each tenant ID, and for staffName.
 	roles map[string]string
-	nonce string
+	// nonce, subject and claims are those of the token.
+	nonce, subject string
+	claims         map[string]any
 }
 
 // provider is the configuration that the issuer has published.
 type provider struct {
-	endpoint   oauth2.Endpoint
-	keys       oidc.KeySet
+	*oidc.Provider
+	keys       *keySet
 	algorithms []string
 }
 
 // providerClient discovers the provider at its first use, so that a gateway starts and serves keys without it.
 type providerClient struct {
 	Config
-	// metadataClient is paced, because any token with a wrong signature makes the library fetch the provider's keys again.
+	// metadataClient is paced, because any token with a wrong signature makes keySet fetch the provider's keys again.
 	metadataClient *http.Client
 	discovery      singleflight.Group
 	discovered     atomic.Pointer[provider]
@@ -99,7 +102,7 @@ func (c *providerClient) getProvider() (*provider, error) {
 		}
 		// A symmetric algorithm, or none, proves nothing about the provider.
 		algorithms := slices.DeleteFunc(metadata.Algorithms, func(name string) bool { return name == "none" || strings.HasPrefix(name, "HS") })
-		c.discovered.Store(&provider{endpoint: published.Endpoint(), keys: oidc.NewRemoteKeySet(ctx, metadata.KeysURL), algorithms: algorithms})
+		c.discovered.Store(&provider{Provider: published, keys: &keySet{client: c.metadataClient, url: metadata.KeysURL}, algorithms: algorithms})
 		return nil, nil
 	})
 	if err != nil {
@@ -118,7 +121,7 @@ func (c *providerClient) getOAuthConfig(redirectURI string) (*oauth2.Config, err
 	}
 	scopes := slices.DeleteFunc(slices.Clone(c.Scopes), func(scope string) bool { return scope == oidc.ScopeOpenID })
 	return &oauth2.Config{
-		ClientID: c.ClientID, ClientSecret: c.ClientSecret, Endpoint: discovered.endpoint, RedirectURL: redirectURI, Scopes: append([]string{oidc.ScopeOpenID}, scopes...),
+		ClientID: c.ClientID, ClientSecret: c.ClientSecret, Endpoint: discovered.Endpoint(), RedirectURL: redirectURI, Scopes: append([]string{oidc.ScopeOpenID}, scopes...),
 	}, nil
 }
 
@@ -141,7 +144,7 @@ func (c *providerClient) verifyToken(ctx context.Context, token, audience string
 	}
 	keys := &observedKeySet{KeySet: discovered.keys}
 	verified, err := oidc.NewVerifier(c.Issuer, keys, &oidc.Config{ClientID: audience, SupportedSigningAlgs: discovered.algorithms, Now: clock.Now}).Verify(ctx, token)
-	if _, isUnreachable := errors.AsType[*url.Error](keys.err); isUnreachable {
+	if errors.Is(keys.err, errKeysUnavailable) {
 		return nil, newProviderError(keys.err)
 	}
 	var claims map[string]any
@@ -154,7 +157,32 @@ func (c *providerClient) verifyToken(ctx context.Context, token, audience string
 	if err != nil {
 		return nil, apierror.New(apierror.Unauthenticated, codeInvalidToken, "the token is not valid: %.300v", err)
 	}
-	return &user{name: formatUserName(verified.Subject, claims), roles: findRoles(claims[c.GroupsClaim], c.GroupPrefix), nonce: verified.Nonce}, nil
+	return c.newUser(verified.Subject, verified.Nonce, claims), nil
+}
+
+func (c *providerClient) newUser(subject, nonce string, claims map[string]any) *user {
+	return &user{name: formatUserName(subject, claims), roles: findRoles(claims[c.GroupsClaim], c.GroupPrefix), nonce: nonce, subject: subject, claims: claims}
+}
+
+// addUserInfo completes a user whose ID token has no groups. OpenID Connect Core 5.4 puts the claims of scopes into the UserInfo reply.
+func (c *providerClient) addUserInfo(ctx context.Context, signedIn *user, tokens *oauth2.Token) (*user, error) {
+	discovered, err := c.getProvider()
+	if err != nil || signedIn.claims[c.GroupsClaim] != nil || discovered.UserInfoEndpoint() == "" {
+		return signedIn, err
+	}
+	info, err := discovered.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	var claims map[string]any
+	if err == nil {
+		err = info.Claims(&claims)
+	}
+	if err != nil {
+		return nil, newProviderError(fmt.Errorf("read UserInfo: %w", err))
+	} else if info.Subject != signedIn.subject { // The access token may be another user's.
+		return signedIn, nil
+	}
+	delete(signedIn.claims, c.GroupsClaim)
+	maps.Copy(claims, signedIn.claims)
+	return c.newUser(signedIn.subject, signedIn.nonce, claims), nil
 }
 
 func formatUserName(subject string, claims map[string]any) string {

@@ -171,10 +171,12 @@ func (s *Service) exchangeCode(ctx context.Context, request api.SignInFinishRequ
 	}
 	idToken, _ := tokens.Extra("id_token").(string)
 	signedIn, err := s.provider.verifyToken(ctx, idToken, s.provider.ClientID)
-	if err == nil && signedIn.nonce != deriveNonce(request.Verifier) {
+	if err != nil {
+		return nil, err
+	} else if signedIn.nonce != deriveNonce(request.Verifier) {
 		return nil, apierror.New(apierror.Unauthenticated, "sign_in_refused", "the code belongs to another sign-in: sign in again")
 	}
-	return signedIn, err
+	return s.provider.addUserInfo(ctx, signedIn, tokens)
 }
 
 // IsUserToken reports whether token has the form of a session token or of a token of the provider, which no API key has.
