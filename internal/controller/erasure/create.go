@@ -64,6 +64,9 @@ func (m *Manager) CreateDeletion(ctx context.Context, request *catalogclient.Del
 // addEntry uploads the predicate of request, and commits the entry that hides its events. The limits refuse only a deletion that isNew.
 func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionRequest, isNew bool) (entry packmeta.Entry, err error) {
 	owner, size := request.Tenant, int64(len(request.Predicate))
+	if err := m.writeMissingRecords(ctx, owner); err != nil {
+		return entry, err
+	}
 	if isNew {
 		if err := m.checkLimits(ctx, owner); err != nil {
 			return entry, err
@@ -97,6 +100,21 @@ func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionR
 		return entry, err
 	}
 	return entry, apierror.New(apierror.Unavailable, "timeout", "the deletion has advanced during the request: repeat the request")
+}
+
+// writeMissingRecords completes the interrupted requests of owner. So its records have every deletion up to its DeletionSnapshot, from
+// which alerts conclude that a deletion has not affected their tables.
+func (m *Manager) writeMissingRecords(ctx context.Context, owner tenant.Ref) error {
+	for _, entry := range m.Entries.ListDeletions(owner) {
+		record, err := m.Store.GetDeletion(ctx, owner, entry.Deletion.ID)
+		if (err == nil || apierror.From(err).Class == apierror.NotFound) && record.Snapshot < entry.Revision {
+			err = m.writeRecord(ctx, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *Manager) checkLimits(ctx context.Context, owner tenant.Ref) error {
