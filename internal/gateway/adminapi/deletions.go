@@ -26,6 +26,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -112,6 +113,12 @@ type deletionCall struct {
 	query plan.Request
 }
 
+// setQuery fixes the version of its searches, so that the stored predicate has the meaning of the count.
+func (d *deletionCall) setQuery(query plan.Request) {
+	d.query = query
+	d.query.SearchVersion = search.SelectVersion(d.Views.GetView().ClusterVersion)
+}
+
 // countEvents completes d.reply from a snapshot that has every acknowledged event, and returns that snapshot.
 func (d *deletionCall) countEvents(ctx context.Context) (snapshot int64, err error) {
 	if snapshot, err = d.Catalog.WaitForCommits(ctx, d.caller.Ref()); err != nil {
@@ -120,7 +127,8 @@ func (d *deletionCall) countEvents(ctx context.Context) (snapshot int64, err err
 	d.reply.CreatedAt = clock.Now().UTC()
 	d.filter.End = cmp.Or(d.filter.End, new(time.Unix(0, catalogclient.MaxTime).UTC())) // The snapshot bounds a deletion, and no _time does.
 	count, response, err := d.count(ctx, d.caller, d.filter, func(request *queryclient.Request) {
-		request.MinSnapshot, d.query = snapshot, request.Query
+		d.setQuery(request.Query)
+		request.Query, request.MinSnapshot = d.query, snapshot
 	})
 	if err != nil {
 		return 0, err
@@ -220,7 +228,7 @@ func (d *deletionCall) settleDeletion(ctx context.Context, record metastore.Dele
 func (d *deletionCall) countCommits(ctx context.Context, afterSnapshot, untilSnapshot int64) (count int64, isKnown bool) {
 	count, _, err := d.count(ctx, d.caller, d.filter, func(request *queryclient.Request) {
 		if d.query.SQL == "" {
-			d.query = request.Query
+			d.setQuery(request.Query)
 		}
 		request.Query, request.MinSnapshot, request.AfterSnapshot, request.UntilSnapshot = d.query, untilSnapshot, afterSnapshot, untilSnapshot
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/rules"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/search"
 )
 
 // listingBytesPerCompileMicrosecond charges the validation of rules to the tenant's rate of listings, which limits it to a tenth of a core.
@@ -28,18 +29,24 @@ func (a *API) getRules(w http.ResponseWriter, r *http.Request, caller auth.Calle
 		return errRulesForbidden
 	}
 	definition, err := a.Documents.GetCurrentRules(r.Context(), caller.Ref())
-	if err == nil {
-		writeRules(w, definition)
+	if err != nil {
+		return err
 	}
-	return err
+	return writeRules(w, definition)
 }
 
-func writeRules(w http.ResponseWriter, definition json.RawMessage) {
-	if definition == nil {
-		definition = emptyRuleList
+func writeRules(w http.ResponseWriter, stored json.RawMessage) error {
+	definition, err := rules.DecodeDefinition(stored)
+	if err != nil {
+		return err
 	}
-	w.Header().Set("ETag", metastore.Document{Definition: definition}.GetEntityTag())
-	httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, definition)
+	list := rules.Definition{RuleList: definition.RuleList}.Encode()
+	if stored == nil {
+		stored, list = emptyRuleList, emptyRuleList
+	}
+	w.Header().Set("ETag", metastore.Document{Definition: stored}.GetEntityTag())
+	httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, list)
+	return nil
 }
 
 // putRules replaces the caller's rules. It succeeds once a restore would keep them.
@@ -51,19 +58,24 @@ func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Calle
 	if err := httpapi.ReadJSON(r, &list); err != nil {
 		return err
 	}
-	definition, err := encodeRules(list, caller)
-	if err != nil {
+	if err := resolveRules(list, caller); err != nil {
 		return err
 	}
+	version := search.SelectVersion(a.Views.GetView().ClusterVersion)
 	if err := a.Meters.GetOrCreate(caller.Tenant).RunListing(r.Context(), func() (int, error) {
 		start := time.Now()
-		err := rules.Validate(list)
+		err := rules.Validate(list, version)
 		return int(time.Since(start).Microseconds()) * listingBytesPerCompileMicrosecond, err
 	}); err != nil {
 		return err
 	}
+	var definition json.RawMessage
 	if err := a.Documents.UpdateRules(r.Context(), caller.Ref(), func(stored json.RawMessage) (json.RawMessage, error) {
-		if bytes.Equal(stored, definition) {
+		previous, err := rules.DecodeDefinition(stored)
+		if err != nil {
+			return nil, err
+		}
+		if definition = previous.ReplaceRules(list, version).Encode(); bytes.Equal(stored, definition) {
 			return stored, nil
 		} else if stored == nil {
 			stored = emptyRuleList
@@ -78,32 +90,25 @@ func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Calle
 	if err := a.waitForChangeLog(r.Context(), "the rules are in force, but a restore could undo them"); err != nil {
 		return err
 	}
-	writeRules(w, definition)
-	return nil
+	return writeRules(w, definition)
 }
 
-// encodeRules returns the stored form of list, or nil if it is empty. It resolves the names of tables in list.
-func encodeRules(list api.RuleList, caller auth.Caller) (json.RawMessage, error) {
+// resolveRules resolves the names of tables in list, and checks its size.
+func resolveRules(list api.RuleList, caller auth.Caller) error {
 	if list.Rules == nil {
-		return nil, rules.NewInvalidError(`the body has no member "rules": {"rules": []} removes all rules`)
-	} else if len(list.Rules) == 0 {
-		return nil, nil
+		return rules.NewInvalidError(`the body has no member "rules": {"rules": []} removes all rules`)
 	}
 	for index := range list.Rules {
 		if rule := &list.Rules[index]; rule.Table != "" {
 			table, err := caller.FindTable(rule.Table)
 			if err != nil {
-				return nil, rules.NewInvalidError("rules[%d]: %s", index, apierror.From(err).Message)
+				return rules.NewInvalidError("rules[%d]: %s", index, apierror.From(err).Message)
 			}
 			rule.Table = table.String()
 		}
 	}
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(list) // It has only strings.
-	if encoded.Len() > metastore.RulesKind.MaxBytes {
-		return nil, rules.NewInvalidError("the rules have %d bytes: the limit is %d", encoded.Len(), metastore.RulesKind.MaxBytes)
+	if size := len(rules.Definition{RuleList: list}.Encode()); size > rules.MaxListBytes {
+		return rules.NewInvalidError("the rules have %d bytes: the limit is %d", size, rules.MaxListBytes)
 	}
-	return encoded.Bytes(), nil
+	return nil
 }

@@ -260,7 +260,7 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	if refusal := request.state.account.Check(&owner.Limits, view.Revision); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
 	}
-	if request.rules, err = a.Rules.GetRules(owner); err != nil {
+	if request.rules, err = a.Rules.GetRules(owner, version); err != nil {
 		return err
 	}
 	return a.checkBacklog(request, 0)

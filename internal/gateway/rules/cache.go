@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -48,8 +48,8 @@ type Cache struct {
 
 type cacheEntry struct {
 	definition json.RawMessage
-	// compile runs at the first request, since most tenants send to few gateways.
-	compile func() (*Set, error)
+	// Each of these runs at the first request, since most tenants send to few gateways.
+	compileVersion1, compileVersion2 func() (*Set, error)
 }
 
 // NewCache returns a cache with the rules in the file at path. A file that is missing or corrupt only costs reads.
@@ -65,26 +65,35 @@ func NewCache(store Store, path string, logger *slog.Logger) *Cache {
 }
 
 func (c *Cache) addEntry(definition json.RawMessage) *cacheEntry {
-	entry, _ := c.entries.LoadOrStore(metastore.ComputeRulesDigest(definition), &cacheEntry{definition: definition, compile: sync.OnceValues(func() (*Set, error) {
-		var list api.RuleList
-		if definition != nil {
-			if err := json.Unmarshal(definition, &list); err != nil {
-				return nil, err
-			}
+	compile := func(version search.Version) (*Set, error) {
+		decoded, err := DecodeDefinition(definition)
+		if err != nil {
+			return nil, err
 		}
-		return Compile(list)
-	})})
+		return Compile(decoded, version)
+	}
+	added := &cacheEntry{definition: definition, compileVersion1: sync.OnceValues(func() (*Set, error) { return compile(search.Version1) })}
+	added.compileVersion2 = sync.OnceValues(func() (*Set, error) {
+		if set, err := compile(search.Version2); err == nil {
+			return set, nil
+		}
+		// Rules that were saved within the limits of version 1 can exceed those of version 2, which must not stop the tenant's ingest.
+		return added.compileVersion1()
+	})
+	entry, _ := c.entries.LoadOrStore(metastore.ComputeRulesDigest(definition), added)
 	return entry.(*cacheEntry)
 }
 
-// GetRules returns the rules of owner, or nil if it has none.
-func (c *Cache) GetRules(owner *tenant.Tenant) (set *Set, err error) {
+// GetRules returns the rules of owner in a cluster with clusterVersion, or nil if it has none.
+func (c *Cache) GetRules(owner *tenant.Tenant, clusterVersion int) (set *Set, err error) {
 	if owner.RulesDigest == "" {
 		return nil, nil
 	}
 	entry, err := c.loadEntry(owner)
-	if err == nil {
-		set, err = entry.compile()
+	if err == nil && search.SelectVersion(clusterVersion) == search.Version1 {
+		set, err = entry.compileVersion1()
+	} else if err == nil {
+		set, err = entry.compileVersion2()
 	}
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "rules_unavailable", "this gateway cannot load the rules of tenant %q, and stored nothing: %v", owner.ID, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/loki"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/otlp"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -45,11 +46,11 @@ func TestFieldInAPathSyntaxIsRefusedButASavedOneCompiles(t *testing.T) {
 		"*.password", "users[*].password", "users[].password", "users[0].password", `headers["x-key"]`, "$.password", ".password", "a..b", "user.", " a", "a|b",
 		strings.Repeat("a", batch.MaxNameBytes+1),
 	} {
-		require.ErrorContains(t, Validate(newList(field)), "rules[0]: field ", field)
-		_, err := Compile(newList(field))
+		require.ErrorContains(t, Validate(newList(field), search.Version2), "rules[0]: field ", field)
+		_, err := Compile(Definition{RuleList: newList(field)}, search.Version2)
 		require.NoError(t, err, field)
 	}
 	for _, field := range []string{"", "users.password", "user[password]", "$oid", "Card Number", "logging.googleapis.com/trace"} {
-		require.NoError(t, Validate(newList(field)), field)
+		require.NoError(t, Validate(newList(field), search.Version2), field)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -37,14 +38,14 @@ type rule struct {
 	replacer  *function.Replacer
 }
 
-// Compile returns an *apierror.Error that names the first invalid rule.
-func Compile(list api.RuleList) (*Set, error) {
+// Compile returns an *apierror.Error that names the first invalid rule. queryVersion is the version of searches in queries.
+func Compile(list Definition, queryVersion search.Version) (*Set, error) {
 	if len(list.Rules) > MaxRuleCount {
 		return nil, NewInvalidError("there are %d rules: the limit is %d", len(list.Rules), MaxRuleCount)
 	}
 	set, cost := &Set{}, 0
 	for index, definition := range list.Rules {
-		compiled, err := compileRule(definition)
+		compiled, err := compileRule(definition, list.getSearchVersion(index, queryVersion))
 		if err != nil {
 			return nil, NewInvalidError("rules[%d]: %v", index, err)
 		}
@@ -56,8 +57,8 @@ func Compile(list api.RuleList) (*Set, error) {
 }
 
 // Validate is Compile for a list that is about to be saved. It also refuses rules that earlier releases saved, and that have no effect.
-func Validate(list api.RuleList) error {
-	if _, err := Compile(list); err != nil {
+func Validate(list api.RuleList, version search.Version) error {
+	if _, err := Compile(Definition{}.ReplaceRules(list, version), version); err != nil {
 		return err
 	}
 	for index, definition := range list.Rules {
@@ -73,7 +74,7 @@ func NewInvalidError(format string, arguments ...any) error {
 	return apierror.New(apierror.Invalid, "invalid_rules", format, arguments...)
 }
 
-func compileRule(definition api.Rule) (compiled rule, err error) {
+func compileRule(definition api.Rule, version search.Version) (compiled rule, err error) {
 	compiled.Rule = definition
 	switch hasSearch := strings.TrimSpace(definition.Search) != ""; {
 	case definition.Action != api.RuleDrop && definition.Action != api.RuleRedact:
@@ -85,7 +86,7 @@ func compileRule(definition api.Rule) (compiled rule, err error) {
 	case definition.Field == batch.TimeName:
 		return compiled, fmt.Errorf("field is %s, which cannot be redacted", batch.TimeName)
 	case hasSearch:
-		if compiled.selection, err = compileSearch(definition.Search); err != nil {
+		if compiled.selection, err = compileSearch(definition.Search, version); err != nil {
 			return compiled, err
 		}
 	}
@@ -100,8 +101,8 @@ func compileRule(definition api.Rule) (compiled rule, err error) {
 }
 
 // compileSearch refuses a search that a query would only warn about, because nobody sees the events that a misread one drops or misses.
-func compileSearch(text string) (*plan.Plan, error) {
-	compiled, err := plan.Compile(plan.Request{SQL: "SELECT 1 FROM logs WHERE search('" + strings.ReplaceAll(text, "'", "''") + "')"})
+func compileSearch(text string, version search.Version) (*plan.Plan, error) {
+	compiled, err := plan.Compile(plan.Request{SQL: "SELECT 1 FROM logs WHERE search('" + strings.ReplaceAll(text, "'", "''") + "')", SearchVersion: version})
 	if err != nil {
 		message, _, _ := strings.Cut(apierror.From(err).Message, ", at position ") // That refers to the generated statement.
 		return nil, errors.New(message)

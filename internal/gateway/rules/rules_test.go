@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	jsonprotocol "github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/workload"
@@ -32,7 +33,7 @@ func decodeEvents(t testing.TB, body string) *batch.Batch {
 }
 
 func compileRules(t testing.TB, list ...api.Rule) *Set {
-	set, err := Compile(api.RuleList{Rules: list})
+	set, err := Compile(Definition{}.ReplaceRules(api.RuleList{Rules: list}, search.Version2), search.Version2)
 	require.NoError(t, err)
 	return set
 }
@@ -115,7 +116,7 @@ func TestInvalidRuleIsNamed(t *testing.T) {
 		"no pipelines":            {Action: api.RuleDrop, Search: "a | stats count()"},
 		"cannot be redacted":      {Action: api.RuleRedact, Field: "_time", Pattern: "a"},
 	} {
-		_, err := Compile(api.RuleList{Rules: []api.Rule{{Action: api.RuleDrop, Search: "a"}, definition}})
+		err := Validate(api.RuleList{Rules: []api.Rule{{Action: api.RuleDrop, Search: "a"}, definition}}, search.Version2)
 		require.ErrorContains(t, err, "rules[1]: ")
 		require.ErrorContains(t, err, expected)
 	}

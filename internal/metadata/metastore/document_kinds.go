@@ -27,7 +27,7 @@ var (
 	AlertStateKind = newDocumentKind("alert_state", "alert_states", 256<<10, 2000)
 	SearchKind     = newDocumentKind("search", "searches", 16<<10, 500)
 	SilenceKind    = newDocumentKind("silence", "silences", 4<<10, 500)
-	RulesKind      = newDocumentKind("rules", "rules", 16<<10, 1)
+	RulesKind      = newDocumentKind("rules", "rules", 16<<10+256, 1) // The list, and the versions of its searches.
 )
 
 // documentKinds are counted in a tenant's account, and deleted with the tenant.

@@ -18,7 +18,7 @@ var MessageFields = append(slices.Clone(LineFields), "name")
 
 // Attribute is a property of an event that has several conventional field names. Its value is Normalize of the first that exists of:
 //  1. the fields in Fields, in that order;
-//  2. a field with one of those names inside one of LineFields, if that is JSON or logfmt;
+//  2. a field with one of those names inside one of LineFields, if that is JSON or logfmt (see [Attribute.FindInLine]);
 //  3. for Level only, a field in StatusFields whose value is FailureStatus.
 type Attribute struct {
 	// Name is the field that ingest of OTLP uses, and the suffix of the SQL function event_NAME.
@@ -62,8 +62,8 @@ func FindAttribute(name string) *Attribute {
 	return nil
 }
 
-// FindInLine returns the first of a.Fields that line has, or NULL. It ignores the brackets of a layout such as [trace_id=ID span_id=ID].
-func (a *Attribute) FindInLine(line string) (found value.Value) {
+// FindFieldInLine returns the first of a.Fields that line has, or NULL. It ignores the brackets of a layout such as [trace_id=ID span_id=ID].
+func (a *Attribute) FindFieldInLine(line string) (found value.Value) {
 	foundRank := len(a.Fields)
 	// This costs a fraction of parsing the rest of line. The parts of a dotted name may be the keys of nested objects.
 	mayHaveField := func(name string) bool { return strings.Contains(line, name[strings.LastIndexByte(name, '.')+1:]) }

@@ -11,23 +11,23 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-const formatVersion = 1
-
 // storedPredicate holds the fields of a plan.Request that a count of events sets.
 type storedPredicate struct {
-	Version int    `json:"version"`
-	SQL     string `json:"sql"`
-	Start   *int64 `json:"start,omitempty"`
-	End     *int64 `json:"end,omitempty"`
-	Now     int64  `json:"now"`
+	// Version is that of the format and of the searches in SQL. So a node that would read a search otherwise refuses the object.
+	Version search.Version `json:"version"`
+	SQL     string         `json:"sql"`
+	Start   *int64         `json:"start,omitempty"`
+	End     *int64         `json:"end,omitempty"`
+	Now     int64          `json:"now"`
 }
 
 // EncodePredicate returns the object of the deletion whose events request counts.
 func EncodePredicate(request plan.Request) ([]byte, error) {
-	return json.Marshal(storedPredicate{Version: formatVersion, SQL: request.SQL, Start: request.Start, End: request.End, Now: request.Now})
+	return json.Marshal(storedPredicate{Version: max(request.SearchVersion, search.Version1), SQL: request.SQL, Start: request.Start, End: request.End, Now: request.Now})
 }
 
 // ReadPredicate returns the contents of the object of deletion, from any intact copy.
@@ -39,10 +39,10 @@ func ReadPredicate(ctx context.Context, store manifest.Store, flow objstore.Flow
 // CompilePredicate returns the plan whose TimeRange and Filter select the deleted events. Its errors are logged, so they do not quote data.
 func CompilePredicate(data []byte) (*plan.Plan, error) {
 	var stored storedPredicate
-	if err := json.Unmarshal(data, &stored); err != nil || stored.Version != formatVersion {
-		return nil, fmt.Errorf("the predicate of a deletion is malformed, or has version %d: expected %d", stored.Version, formatVersion)
+	if err := json.Unmarshal(data, &stored); err != nil || stored.Version < search.Version1 || stored.Version > search.Version2 {
+		return nil, fmt.Errorf("the predicate of a deletion is malformed, or has version %d: expected %d or %d", stored.Version, search.Version1, search.Version2)
 	}
-	compiled, err := plan.Compile(plan.Request{SQL: stored.SQL, Start: stored.Start, End: stored.End, Now: stored.Now})
+	compiled, err := plan.Compile(plan.Request{SQL: stored.SQL, Start: stored.Start, End: stored.End, Now: stored.Now, SearchVersion: stored.Version})
 	if err != nil {
 		return nil, fmt.Errorf("the predicate of a deletion, of %d bytes, does not compile", len(stored.SQL))
 	}

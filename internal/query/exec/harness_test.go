@@ -19,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
@@ -219,7 +220,7 @@ func (x execution) drainByPartition(p *plan.Plan, root *exec.Executor) error {
 
 func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*queryresult.Result, queryresult.ScanStats, error) {
 	var stats queryresult.ScanStats
-	request.Now = baseTime + 3600e9
+	request.Now, request.SearchVersion = baseTime+3600e9, cmp.Or(request.SearchVersion, search.Version2)
 	p, err := plan.Compile(request)
 	if err != nil {
 		return nil, stats, err

@@ -131,12 +131,13 @@ func TestOrderedAggregateSelectsByEveryByteOfItsKey(t *testing.T) {
 	}
 }
 
-func TestSearchMatchesAPartOfANameThatStartsLikeAVersion(t *testing.T) {
+func TestSearchMatchesANameThatStartsLikeAVersionWhole(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t, fields{"id": 1, "v": "v2.1.orders.created"}, fields{"id": 2, "v": "v1.28.3-eks-4f47"},
 		fields{"id": 3, "message": "a=1 v=v2.1.orders.created"})
 	for search, expected := range map[string]string{
-		"v:orders": `[[1],[3]]`, "v:v2.1": `[[1],[3]]`, "v=v2.1": `[[1],[3]]`, "v:eks": `[[2]]`, "v:v1.28": `[]`, "v:v1.28*": `[[2]]`, "v:v1.28.3-eks-4f47": `[[2]]`,
+		"v:orders": `[]`, "v:v2.1": `[]`, "v=v2.1": `[]`, "v:eks": `[]`, "v:*orders*": `[[1],[3]]`, "v:v2.1*": `[[1],[3]]`, "v=v2.1.orders.created": `[[1],[3]]`,
+		"v:*eks*": `[[2]]`, "v:v1.28": `[]`, "v:v1.28*": `[[2]]`, "v:v1.28.3-eks-4f47": `[[2]]`,
 	} {
 		check("SELECT id FROM logs WHERE search('"+search+"') ORDER BY id", expected)
 	}
@@ -156,7 +157,7 @@ func TestSearchMatchesAPrefixedVersionWhole(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t, fields{"id": 1, "version": "v1.2"}, fields{"id": 2, "version": "v1.2.3"}, fields{"id": 3, "version": "v1.example.com"})
 	for search, expected := range map[string]string{
-		"version:v1.2": `[[1]]`, "version:V1.2.3": `[[2]]`, "version:v1.2*": `[[1],[2]]`, "version:example": `[[3]]`, "v1.2": `[[1],[2]]`,
+		"version:v1.2": `[[1]]`, "version:V1.2.3": `[[2]]`, "version:v1.2*": `[[1],[2]]`, "version:example": `[]`, "version:*example*": `[[3]]`, "v1.2": `[[1],[2]]`,
 	} {
 		check("SELECT id FROM logs WHERE search('"+search+"') ORDER BY id", expected)
 	}

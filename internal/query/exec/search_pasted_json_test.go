@@ -82,7 +82,7 @@ func TestPastedJSONIsOneTermAtAnyDepth(t *testing.T) {
 
 func TestLongPastedJSONHasAWarning(t *testing.T) {
 	t.Parallel()
-	query, err := search.Parse(`{"sender":"alice","note":"`+strings.Repeat("x", 2<<10)+`"}`, 0)
+	query, err := search.Parse(`{"sender":"alice","note":"`+strings.Repeat("x", 2<<10)+`"}`, 0, search.Version2)
 	require.NoError(t, err)
 	assert.Contains(t, strings.Join(query.Warnings, "\n"), "JSON is searched for as text")
 }

@@ -13,13 +13,15 @@ import (
 const (
 	// NormalizeAttribute returns the normal form of its subject, or NULL.
 	NormalizeAttribute = "normalize attribute"
-	// FindLineAttribute returns the attribute's value, as written, in a line of JSON or logfmt.
+	// FindLineAttribute returns the attribute's value, as written, in a line of JSON or logfmt. Version2Suffix may follow the name.
 	FindLineAttribute = "find line attribute"
 	// MatchFailureStatus returns its subject if that marks a failed span, and otherwise NULL.
 	MatchFailureStatus = "match failure status"
 	// HasLevel is true if its subject is one of the levels in its second argument, which are separated by spaces. The subject must be a
 	// call of NormalizeAttribute, and the Constraint holds for one of the fields in that call.
 	HasLevel = "has level"
+	// IsLevel is HasLevel for a subject that is a field, which it normalizes itself.
+	IsLevel = "is level"
 	// SearchOutsideLines is SearchNested for the fields other than convention.LineFields.
 	SearchOutsideLines = "search outside lines"
 )
@@ -37,13 +39,17 @@ func init() {
 		return nil
 	}})
 	register(FindLineAttribute, Function{Signature: "xs", prepare: func(kernel *Kernel, a []value.Value) error {
-		attribute := convention.FindAttribute(a[1].Text)
+		name, isVersion2 := strings.CutSuffix(a[1].Text, Version2Suffix)
+		findInLine := convention.FindAttribute(name).FindFieldInLine
+		if isVersion2 {
+			findInLine = convention.FindAttribute(name).FindInLine
+		}
 		kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 			if a[0].Kind != value.String {
 				return value.Value{}
 			}
 			meter.Charge(50 + 3*len(a[0].Text))
-			return attribute.FindInLine(a[0].Text)
+			return findInLine(a[0].Text)
 		}
 		return nil
 	}})
@@ -54,6 +60,7 @@ func init() {
 		return value.Value{}
 	}})
 	register(HasLevel, Function{Signature: "xs", Result: Boolean, prepare: prepareHasLevel})
+	register(IsLevel, Function{Signature: "xs", Result: Boolean, prepare: prepareIsLevel})
 	register(SearchOutsideLines, Function{Signature: "xssss", prepare: func(kernel *Kernel, a []value.Value) error {
 		err := prepareSearchNested(kernel, a)
 		if err == nil {
@@ -73,12 +80,21 @@ func prepareHasLevel(kernel *Kernel, a []value.Value) error {
 			if number, err := strconv.ParseInt(spelling, 10, 64); err == nil {
 				numbers = append(numbers, value.NewInt(number))
 			}
-			tokenSets = append(tokenSets, hashTokens(spelling))
 		}
+		tokenSets = append(tokenSets, convention.HashLevelSpellings(convention.FindLevel(name))...)
 	}
 	_, numeric := newValueSet(numbers)
 	kernel.PreparationCost += 1000 * len(tokenSets)
 	kernel.Constraint = &Constraint{Kinds: numeric.Kinds | 1<<value.String, MayMatchBetween: numeric.MayMatchBetween, TokenSets: tokenSets}
 	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value { return value.NewBool(slices.Contains(names, a[0].Text)) }
 	return nil
+}
+
+func prepareIsLevel(kernel *Kernel, a []value.Value) error {
+	names, err := strings.Fields(a[1].Text), prepareHasLevel(kernel, a)
+	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
+		meter.Charge(50 + len(a[0].Text))
+		return value.NewBool(slices.Contains(names, convention.Level.Normalize(a[0])))
+	}
+	return err
 }

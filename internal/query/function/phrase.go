@@ -27,6 +27,8 @@ type phrase struct {
 	plainFinder *Finder
 	// unpadded, unless nil, holds the result of removePadding for each reading.
 	unpadded []string
+	// edges, unless nil, holds the result of findNameEdges for each reading.
+	edges []nameEdges
 }
 
 // maxPhraseFinders bounds the work per string of a long phrase.
@@ -70,6 +72,20 @@ func (p *phrase) allowPadding() {
 	if p.plainFinder != nil {
 		p.plainFinder = newFinder(findLongest(words), true)
 	}
+}
+
+// requireWholeNames rejects a match that starts or ends inside an address or a dotted name, if p starts or ends with one.
+func (p *phrase) requireWholeNames(isCode bool) {
+	for _, literals := range p.readings {
+		p.edges = append(p.edges, findNameEdges(literals, isCode))
+	}
+}
+
+func (p *phrase) getEdges(readingIndex int) nameEdges {
+	if p.edges == nil {
+		return nameEdges{}
+	}
+	return p.edges[readingIndex]
 }
 
 func removePadding(text string) string { return strings.Join(strings.Fields(text), " ") }
@@ -124,11 +140,11 @@ func (p *phrase) matchString(meter *Meter, text string, isWhole bool) bool {
 func (p *phrase) matchReading(meter *Meter, reading []byte, isWhole bool) bool {
 	var buffer [512]byte
 	text := value.ViewString(token.AppendNormalized(buffer[:0], reading))
-	if p.commonPrefix != "" && !containsLiterals(meter, text, []string{p.commonPrefix, ""}) {
+	if p.commonPrefix != "" && !containsLiterals(meter, text, []string{p.commonPrefix, ""}, nameEdges{}) {
 		return false
 	}
-	for _, literals := range p.readings {
-		if isWhole && matchLiteralsInOrder(text, literals) || !isWhole && containsLiterals(meter, text, literals) {
+	for index, literals := range p.readings {
+		if isWhole && matchLiteralsInOrder(text, literals) || !isWhole && containsLiterals(meter, text, literals, p.getEdges(index)) {
 			return true
 		}
 	}
@@ -137,11 +153,16 @@ func (p *phrase) matchReading(meter *Meter, reading []byte, isWhole bool) bool {
 	}
 	meter.Charge(100 + 5*len(text))
 	unpaddedText := removePadding(strings.Clone(text)) // The copy keeps buffer on the stack.
-	return slices.ContainsFunc(p.unpadded, func(literal string) bool { return containsLiterals(meter, unpaddedText, []string{literal}) })
+	for index, literal := range p.unpadded {
+		if containsLiterals(meter, unpaddedText, []string{literal}, p.getEdges(index)) {
+			return true
+		}
+	}
+	return false
 }
 
-// containsLiterals reports whether the normalized text has literals in order, from one token boundary to another.
-func containsLiterals(meter *Meter, text string, literals []string) bool {
+// containsLiterals reports whether the normalized text has literals in order, from one token boundary to another, where edges allows.
+func containsLiterals(meter *Meter, text string, literals []string, edges nameEdges) bool {
 	from, last := 0, len(literals)-1
 	for index := 0; index <= last; {
 		offset := strings.Index(text[from:], literals[index])
@@ -149,7 +170,8 @@ func containsLiterals(meter *Meter, text string, literals []string) bool {
 			return false
 		}
 		start, end := from+offset, from+offset+len(literals[index])
-		if start == end || (index > 0 || token.IsBoundary(value.ViewBytes(text), start)) && (index < last || token.IsBoundary(value.ViewBytes(text), end)) {
+		if start == end || (index > 0 || token.IsBoundary(value.ViewBytes(text), start) && edges.allowsStart(text, start, end)) &&
+			(index < last || token.IsBoundary(value.ViewBytes(text), end) && edges.allowsEnd(text, end)) {
 			from, index = end, index+1
 		} else {
 			meter.Charge(20 + end - start)

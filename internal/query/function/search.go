@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/embedded"
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
 // The functions that the search syntax is translated into. Each takes a subject, and the operator and the text of a term.
@@ -40,7 +41,8 @@ func prepareSearchValue(kernel *Kernel, a []value.Value) error {
 	if err != nil {
 		return err
 	}
-	term.matchesNames = a[1].Text == TermWords || a[1].Text == TermWordsPattern
+	operator := strings.TrimSuffix(a[1].Text, Version2Suffix)
+	term.matchesNames = operator == TermWords || operator == TermWordsPattern
 	constraint := term.constraint
 	constraint.Kinds |= 1 << value.Array
 	constraint.CoversArrays, constraint.NamePrefix = true, getOptional(a, 3, value.Value{}).Text
@@ -67,9 +69,12 @@ func (t *searchTerm) matchJSON(meter *Meter, element gjson.Result, path, require
 	if meter.Charge(50 + len(element.Raw) + len(path)); strings.Contains(path, requiredPart) {
 		requiredPart = ""
 	}
-	if element.Type == gjson.Number && strings.ContainsAny(element.Raw, "eE") {
+	switch {
+	case element.Type == gjson.Number && strings.ContainsAny(element.Raw, "eE"):
 		return requiredPart == "" && t.matchString(meter, element.Raw) // A token filter has only this spelling.
-	} else if element.Type != gjson.JSON {
+	case element.Type == gjson.Number && t.isVersion2 && t.integerPart != "" && !hasIntegerPart(element.Raw, t.integerPart):
+		return false // It is equal at most after rounding, and has other tokens.
+	case element.Type != gjson.JSON:
 		return requiredPart == "" && t.matchValue(meter, embedded.ConvertJSON(element))
 	}
 	for key, member := range element.ForEach {
@@ -85,6 +90,11 @@ func (t *searchTerm) matchJSON(meter *Meter, element gjson.Result, path, require
 		}
 	}
 	return false
+}
+
+func hasIntegerPart(number, digits string) bool {
+	integerPart, _, _ := strings.Cut(strings.TrimPrefix(number, "-"), ".")
+	return integerPart == digits
 }
 
 // matchEmbedded reports whether t matches the field name of line, which may be JSON or logfmt.
@@ -139,10 +149,10 @@ func prepareNestedMatch(kernel *Kernel, a []value.Value, matchLine func(t *searc
 	for _, set := range term.constraint.TokenSets {
 		constraint.TokenSets = append(constraint.TokenSets, slices.Concat(nameHashes, set))
 	}
-	if constraint.TokenSets == nil {
+	if constraint.TokenSets == nil || term.hasOtherSpellings {
 		constraint.TokenSets = [][]uint64{nameHashes}
 	}
-	textTerm := newPhraseTerm(text, false, true)
+	textTerm := newPhraseTerm(text, false, true, term.isVersion2)
 	if text != "" {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}
@@ -150,14 +160,25 @@ func prepareNestedMatch(kernel *Kernel, a []value.Value, matchLine func(t *searc
 	isPair, termText := strings.HasPrefix(text, name+"="), a[2].Text
 	hasIdentifierField := func(line value.Value) bool {
 		content := embedded.FindField(line.Text, name).Text
-		return line.Kind == value.String && content != "" && !strings.HasSuffix(content, ".") && !strings.ContainsAny(content, `,;)"`) && isIdentifier(content, termText)
+		return line.Kind == value.String && content != "" && !strings.HasSuffix(content, ".") && !strings.ContainsAny(content, `,;)"`) &&
+			(isIdentifier(content, termText) || term.isVersion2 && isWholeName(content))
+	}
+	// Parsing a line can yield tokens that its text lacks, as 5e1 is 50 and \u0061 is a, and it removes one more level of escapes than a
+	// reading does. A token filter would skip such a line.
+	hasTokens := func(meter *Meter, line string) bool {
+		if !term.isVersion2 || !strings.Contains(line, `\u00`) && !strings.Contains(line, `\\`) &&
+			(term.integerPart == "" || term.hasOtherSpellings || token.ContainsAtBoundaries(value.ViewBytes(line), value.ViewBytes(term.integerPart))) {
+			return true
+		}
+		meter.Charge(20 * len(line))
+		return token.ContainsHashes(value.ViewBytes(line), constraint.TokenSets)
 	}
 	kernel.Constraint = constraint
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		if a[0].Kind != value.String && a[0].Kind != value.Array || !nameFinder.mayMatch(a[0].Text) || !constraint.Finder.mayMatch(a[0].Text) {
 			return value.NewBool(false)
 		}
-		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && matchLine(term, meter, a[0].Text, name) ||
+		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && matchLine(term, meter, a[0].Text, name) && hasTokens(meter, a[0].Text) ||
 			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], "") && (!isPair || !hasIdentifierField(a[0]) || containsDelimitedPair(meter, a[0].Text, text)))
 	}
 	return nil

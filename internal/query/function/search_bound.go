@@ -30,7 +30,7 @@ func (q Quantity) ConvertToPlainNumber(fieldUnit string) value.Value {
 
 // SkipsPlainNumbers reports whether a term is a bound with a unit to which the plain numbers of its field cannot be converted.
 func SkipsPlainNumbers(operator, text string) bool {
-	comparison, fieldUnit, _ := strings.Cut(operator, BoundUnitSeparator)
+	comparison, fieldUnit, _ := strings.Cut(strings.TrimSuffix(operator, Version2Suffix), BoundUnitSeparator)
 	if _, isNumber := value.ReadNumber(text); isNumber || comparison == TermExact || MirroredOperators[comparison] == "" {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/convention"
@@ -32,6 +33,10 @@ const (
 	TermRegexp = "~"
 )
 
+// Version2Suffix follows each operator in a search of version 2. Such a term matches an address or a dotted name only as a whole, and
+// never a spelling that lacks the tokens of its constraint. The suffix also gives its plan another cache key.
+const Version2Suffix = "/2"
+
 // searchTerm is a predicate on a string, a number or a boolean.
 //
 // Invariant: the token sets and the finder of the constraint also hold for JSON text that has a matching value.
@@ -44,6 +49,11 @@ type searchTerm struct {
 	alternatives []*phrase
 	// matchesNames applies matchString to the member names in an array too.
 	matchesNames bool
+	isVersion2   bool
+	// integerPart, unless empty, is the part before the decimal point of the number that the term matches, without its sign.
+	integerPart string
+	// hasOtherSpellings is set if the term matches that number in a line that has none of the token sets, as 12500000.0 does 1.25E7.
+	hasOtherSpellings bool
 }
 
 // mayMatchWithin reports whether line may hold a matching value. It costs less than parsing line.
@@ -60,6 +70,16 @@ func (t *searchTerm) matchValue(meter *Meter, v value.Value) bool {
 }
 
 func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
+	operator, isVersion2 := strings.CutSuffix(operator, Version2Suffix)
+	term, err := newOperatorTerm(kernel, operator, text, isVersion2)
+	if err != nil {
+		return nil, err
+	}
+	term.isVersion2 = isVersion2
+	return term, nil
+}
+
+func newOperatorTerm(kernel *Kernel, operator, text string, keepsNames bool) (*searchTerm, error) {
 	kernel.PreparationCost += 8000 + 100*len(text)
 	switch operator {
 	case TermWords, TermValue:
@@ -67,9 +87,9 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 			kernel.PreparationCost += 500 * len(suffixes)
 			return newQuantityTerm(number, suffixes).addScalars(text, true), nil
 		}
-		return newPhraseTerm(text, operator == TermValue, false).addScalars(text, operator == TermWords), nil
+		return newPhraseTerm(text, operator == TermValue, false, keepsNames).addScalars(text, operator == TermWords), nil
 	case TermWordsPattern, TermValuePattern:
-		return newPatternTerm(text, operator == TermValuePattern), nil
+		return newPatternTerm(text, operator == TermValuePattern, keepsNames), nil
 	case TermExact:
 		term := &searchTerm{matchString: func(_ *Meter, other string) bool { return other == text }}
 		term.constraint = Constraint{Kinds: 1 << value.String, TokenSets: [][]uint64{hashTokens(text)}, Finder: newTokenFinder(text)}
@@ -78,7 +98,7 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 		kernel.PreparationCost += 2000 * len(text)
 		return newLevelTerm(text), nil
 	case TermNetwork:
-		return newNetworkTerm(text)
+		return newNetworkTerm(text, keepsNames)
 	case TermPlainNumber:
 		return newPlainNumberTerm(), nil
 	case TermRegexp:
@@ -91,15 +111,21 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 	return nil, fmt.Errorf("unknown operator %.40q", operator)
 }
 
-func newPhraseTerm(text string, keepsIdentifiers, hasWildcards bool) *searchTerm {
+func newPhraseTerm(text string, keepsIdentifiers, hasWildcards, keepsNames bool) *searchTerm {
 	p := newPhrase(text, hasWildcards)
 	if !hasWildcards || !strings.Contains(text, "*") {
 		p.allowPadding()
 	}
+	if keepsNames {
+		p.requireWholeNames(hasCodeName(text))
+	}
 	return &searchTerm{
 		constraint: Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
 		matchString: func(meter *Meter, other string) bool {
-			return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, text)))
+			if !keepsIdentifiers || !keepsNames || !isWholeName(other) {
+				return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, text)))
+			}
+			return p.matchString(meter, other, false) && (p.matchString(meter, other, true) || p.matchString(meter, findSimpleName(other), true))
 		},
 	}
 }
@@ -181,9 +207,19 @@ func (t *searchTerm) addScalars(text string, ignoresSign bool) *searchTerm {
 			scalars = append(scalars, negative)
 		}
 		// JSON text may spell the fraction differently.
-		if integerPart, _, _ := strings.Cut(string(number.Normalize().AppendJSON(nil)), "."); integerPart != text {
-			t.constraint.TokenSets, t.constraint.Finder, t.constraint.PlainFinder = append(t.constraint.TokenSets, hashTokens(integerPart)), nil, nil
+		shortest := string(number.Normalize().AppendJSON(nil))
+		integerPart, _, _ := strings.Cut(shortest, ".")
+		t.hasOtherSpellings = integerPart != text
+		if strings.ContainsAny(shortest, "eE") {
+			integerPart, _, _ = strings.Cut(strconv.FormatFloat(number.Float(), 'f', -1, 64), ".")
 		}
+		if t.hasOtherSpellings {
+			t.constraint.Finder, t.constraint.PlainFinder = nil, nil
+		}
+		if integerPart != text {
+			t.constraint.TokenSets = append(t.constraint.TokenSets, hashTokens(integerPart))
+		}
+		t.integerPart = strings.TrimPrefix(integerPart, "-")
 	}
 	contains, constraint := newValueSet(scalars)
 	t.constraint.Kinds |= constraint.Kinds
@@ -192,8 +228,8 @@ func (t *searchTerm) addScalars(text string, ignoresSign bool) *searchTerm {
 }
 
 // newPatternTerm also matches the text of numbers and booleans.
-func newPatternTerm(pattern string, keepsIdentifiers bool) *searchTerm {
-	term, literals := newPhraseTerm(pattern, keepsIdentifiers, true), strings.Split(strings.ToLower(pattern), "*")
+func newPatternTerm(pattern string, keepsIdentifiers, keepsNames bool) *searchTerm {
+	term, literals := newPhraseTerm(pattern, keepsIdentifiers, true, keepsNames), strings.Split(strings.ToLower(pattern), "*")
 	if strings.Trim(pattern, "*") == "" {
 		term.constraint.TokenSets, term.matchString = nil, func(*Meter, string) bool { return true }
 	}
@@ -210,9 +246,9 @@ func newPatternTerm(pattern string, keepsIdentifiers bool) *searchTerm {
 	return term
 }
 
-func newNetworkTerm(text string) (*searchTerm, error) {
+func newNetworkTerm(text string, keepsNames bool) (*searchTerm, error) {
 	network, err := netip.ParsePrefix(text)
-	literal := newPhraseTerm(text, true, false)
+	literal := newPhraseTerm(text, true, false, keepsNames)
 	return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(meter *Meter, other string) bool {
 		meter.Charge(200 + len(other))
 		address, err := netip.ParseAddr(other)
@@ -231,7 +267,7 @@ func newLevelTerm(names string) *searchTerm {
 	var alternatives []*phrase
 	for name := range strings.FieldsSeq(names) {
 		for _, spelling := range convention.Levels[max(convention.FindLevel(name), 0)] {
-			spellings, candidates = append(spellings, newPhraseTerm(spelling, true, false)), append(candidates, value.NewString(spelling))
+			spellings, candidates = append(spellings, newPhraseTerm(spelling, true, false, false)), append(candidates, value.NewString(spelling))
 			alternatives = append(alternatives, newPhrase(spelling, false))
 			if number, ok := value.ReadNumber(spelling); ok {
 				candidates = append(candidates, number)

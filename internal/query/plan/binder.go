@@ -142,7 +142,7 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	if node.Distinct || node.Filter != nil {
 		panic(sql.Errorf(node.Offset, "DISTINCT and FILTER need an aggregate, and %s is not one", node.Text))
 	}
-	if expansion := search.ExpandEventFunction(node.Text, node.Offset); expansion != nil {
+	if expansion := search.ExpandEventFunction(node.Text, node.Offset, b.request.SearchVersion); expansion != nil {
 		return b.bindEventFunction(node, expansion)
 	}
 	var arguments []*Expression
@@ -173,11 +173,13 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		return b.newCall("cast", node.Offset, newConstant(value.NewTime(b.request.Now), node.Offset), newConstant(value.NewString("date"), node.Offset))
 	case node.Text == "search" && len(arguments) == 1 && arguments[0].Operation == Placeholder:
 		return arguments[0]
+	case node.Text == "search" && len(arguments) == 1 && arguments[0].Operation == Constant && arguments[0].Constant.Kind == value.Null:
+		return newConstant(value.Value{}, node.Offset)
 	case node.Text == "search":
 		if len(arguments) != 1 || arguments[0].Constant.Kind != value.String && !isInferredTime(arguments[0]) {
 			panic(sql.Errorf(node.Offset, "search takes one constant string"))
 		}
-		query, err := search.Parse(cmp.Or(arguments[0].parameterText, arguments[0].Constant.Text), arguments[0].offset+1)
+		query, err := search.Parse(cmp.Or(arguments[0].parameterText, arguments[0].Constant.Text), arguments[0].offset+1, b.request.SearchVersion)
 		if err != nil {
 			panic(err)
 		}

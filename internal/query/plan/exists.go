@@ -83,7 +83,7 @@ func (b *binder) findReferences(node *sql.Node, source *sql.Source) (found refer
 	case node.Kind == sql.Field && isQualified && !hasRelation(source, node.Qualifier):
 		return outerRows
 	case node.Kind == sql.Field && !b.isParameter(node), node.Kind == sql.Subquery,
-		node.Kind == sql.Call && (node.Text == "search" || search.ExpandEventFunction(node.Text, node.Offset) != nil):
+		node.Kind == sql.Call && (node.Text == "search" || search.ExpandEventFunction(node.Text, node.Offset, search.Version2) != nil):
 		found = innerRows
 	}
 	for _, argument := range node.Arguments {

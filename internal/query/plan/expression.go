@@ -85,7 +85,7 @@ func (e *Expression) IsCall(name string) bool { return e.Operation == Call && e.
 
 // IsSearchFallback reports whether e is the part of a search term for events that lack its field. The indexes usually exclude it.
 func (e *Expression) IsSearchFallback() bool {
-	return e.IsCall("and") && e.Arguments[1].IsCall("or") && e.Arguments[1].Arguments[0].Name == function.SearchMembers
+	return e.IsCall("and") && (e.Arguments[1].IsCall(function.HasLevel) || e.Arguments[1].IsCall("or") && e.Arguments[1].Arguments[0].Name == function.SearchMembers)
 }
 
 // IsEventTime reports whether e is the field _time.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -59,6 +60,8 @@ type Request struct {
 	NamedParameters    map[string]string `cbor:",omitempty"`
 	HasNamedParameters bool              `cbor:",omitempty"`
 	Dialect            sql.Dialect       `cbor:",omitempty"`
+	// SearchVersion is set by queryclient.Client, unless the sender has chosen one.
+	SearchVersion search.Version `cbor:",omitempty"`
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
 	EncodesValues bool
 	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.

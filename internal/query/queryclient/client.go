@@ -2,6 +2,7 @@
 package queryclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -87,6 +89,7 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 	}
 	request = new(*request)
 	request.ID = rand.Text()
+	request.Query.SearchVersion = cmp.Or(request.Query.SearchVersion, search.SelectVersion(c.Router.GetClusterVersion()))
 	// Bit i of redirectedAttempts is set once attempt i, counted from 0, has been redirected.
 	var attemptCount, redirectedAttempts atomic.Uint32
 	// isBilled is set while one attempt is running without IsRepeat, or may have been billed.

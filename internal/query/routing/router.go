@@ -52,6 +52,9 @@ func (r *Router) SelectShard(owner tenant.Ref, size int) []Node {
 	return shuffleshard.SelectAcrossZones(owner.ID, nodes, Node.GetNameAndZone, size)
 }
 
+// GetClusterVersion returns that of the current view.
+func (r *Router) GetClusterVersion() int { return r.getView().ClusterVersion }
+
 // listMembers returns the workers that are neither draining nor stopped, and are live or were recently, or all known
 // workers if there are none.
 func (r *Router) listMembers() []Node {

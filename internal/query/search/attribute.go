@@ -11,8 +11,8 @@ import (
 )
 
 // ExpandEventFunction returns the expression over fields that a call such as event_level() stands for, or nil for any other name.
-func ExpandEventFunction(name string, offset int) *sql.Node {
-	p := parser{baseOffset: offset}
+func ExpandEventFunction(name string, offset int, version Version) *sql.Node {
+	p := parser{version: version, baseOffset: offset}
 	suffix, hasPrefix := strings.CutPrefix(name, "event_")
 	if attribute := convention.FindAttribute(suffix); hasPrefix && attribute != nil {
 		return p.readAttribute(attribute)
@@ -35,30 +35,57 @@ func (p *parser) newFieldNodes(names []string) (fields []*sql.Node) {
 
 // readAttribute returns the equivalent of [convention.Attribute.Resolve].
 func (p *parser) readAttribute(attribute *convention.Attribute) *sql.Node {
-	choices := p.newFieldNodes(attribute.Fields)
+	return p.newSearchCall(function.NormalizeAttribute, p.findAttribute(attribute), attribute.Name)
+}
+
+// findAttribute returns the value of attribute as the event spells it.
+func (p *parser) findAttribute(attribute *convention.Attribute) *sql.Node {
+	choices, name := p.newFieldNodes(attribute.Fields), attribute.Name
+	if attribute == convention.Level {
+		name = p.markVersion(name)
+	}
 	for _, line := range p.newFieldNodes(convention.LineFields) {
-		choices = append(choices, p.newSearchCall(function.FindLineAttribute, line, attribute.Name))
+		choices = append(choices, p.newSearchCall(function.FindLineAttribute, line, name))
 	}
 	if attribute == convention.Level {
 		for _, status := range p.newFieldNodes(convention.StatusFields) {
 			choices = append(choices, p.newCall(function.MatchFailureStatus, status))
 		}
 	}
-	return p.newSearchCall(function.NormalizeAttribute, p.newCall("coalesce", choices...), attribute.Name)
+	return p.newCall("coalesce", choices...)
 }
 
 // matchLevels returns the term for the levels in names, which are separated by spaces, of the field name. The field level stands for
 // the event's level, whichever field has that.
 func (p *parser) matchLevels(name, names, written string) *sql.Node {
+	switch field := p.newNode(sql.Field, name); {
+	case p.version < Version2:
+		return p.matchLevelsOrText(name, names, written)
+	case name != convention.Level.Name:
+		return p.matchField(name, function.TermLevel, names, "")
+	default:
+		// This equals its last operand. The first lets a row group in which every event has the field skip the rest.
+		return p.newCall("or", p.newSearchCall(function.IsLevel, field, names),
+			p.newCall("and", p.newCall("is null", field), p.newSearchCall(function.HasLevel, p.readAttribute(convention.Level), names)))
+	}
+}
+
+// isOneLevelTerm reports whether a term of the field name reads the event's one level, and so no text that mentions a level.
+func (p *parser) isOneLevelTerm(name string) bool {
+	return p.version >= Version2 && name == convention.Level.Name
+}
+
+// matchLevelsOrText is matchLevels in Version1.
+func (p *parser) matchLevelsOrText(name, names, written string) *sql.Node {
 	term := p.matchField(name, function.TermLevel, names, written)
 	if name != convention.Level.Name {
 		return term
 	}
 	// An event without a level field also matches as it does for any other name. HasLevel has already parsed its line.
-	elsewhere := []*sql.Node{p.newSearchCall(function.SearchOutsideLines, p.newNode(sql.Star, ""), function.TermLevel, names, name, written)}
+	elsewhere := []*sql.Node{p.newTermCall(function.SearchOutsideLines, p.newNode(sql.Star, ""), function.TermLevel, names, name, written)}
 	if written != "" {
 		for _, line := range p.newFieldNodes(convention.LineFields) {
-			elsewhere = append(elsewhere, p.newSearchCall(function.SearchValue, line, function.TermWords, written))
+			elsewhere = append(elsewhere, p.newTermCall(function.SearchValue, line, function.TermWords, written))
 		}
 	}
 	// The alternatives for an event without the field keep their first element, by which the planner recognizes them.

@@ -73,7 +73,7 @@ func (p *parser) parseFieldTerm() *sql.Node {
 	switch {
 	case name == batch.TimeName:
 		return term
-	case !isPair:
+	case !isPair && !p.isOneLevelTerm(name):
 		return p.allowText(term, p.source[start:p.index]) // As in "error: disk full" and "retries = 3".
 	case p.isNegated:
 	case p.longestWordRun >= minPastedWordRun || separator[0] != ":" && len(strings.Trim(p.pastedText, "() ")) > p.index-start:
@@ -186,18 +186,26 @@ func (p *parser) matchBound(name, direction, bound string, isInclusive bool, wri
 // name and to the nested fields with it, and the text as it was written matches too, unless that is empty.
 func (p *parser) matchField(name, operator, text, written string) *sql.Node {
 	field, anyField := p.newNode(sql.Field, name), p.newNode(sql.Star, "")
-	direct, isAbsent := p.newSearchCall(function.SearchValue, field, operator, text), p.newCall("is null", field)
+	direct, isAbsent := p.newTermCall(function.SearchValue, field, operator, text), p.newCall("is null", field)
 	if operator == function.TermValuePattern && text == "*" {
 		direct = p.newCall("not", isAbsent)
 	}
+	if p.isOneLevelTerm(name) {
+		written = ""
+	}
 	fallbacks := []*sql.Node{
-		p.newSearchCall(function.SearchMembers, anyField, operator, text, name+"."),
-		p.newSearchCall(function.SearchNested, anyField, operator, text, name, written),
+		p.newTermCall(function.SearchMembers, anyField, operator, text, name+"."),
+		p.newTermCall(function.SearchNested, anyField, operator, text, name, written),
 	}
 	for index := 1; index < len(name)-1 && len(fallbacks) < 2+maxPrefixCount; index++ {
 		if name[index] == '.' {
-			fallbacks = append(fallbacks, p.newSearchCall(function.SearchNested, p.newNode(sql.Field, name[:index]), operator, text, name[index+1:], ""))
+			fallbacks = append(fallbacks, p.newTermCall(function.SearchNested, p.newNode(sql.Field, name[:index]), operator, text, name[index+1:], ""))
 		}
 	}
-	return p.newCall("or", direct, p.newCall("and", isAbsent, p.newCall("or", fallbacks...)))
+	conditions := []*sql.Node{isAbsent, p.newCall("or", fallbacks...)}
+	if p.isOneLevelTerm(name) {
+		level := p.findAttribute(convention.Level)
+		conditions = append(conditions, p.newCall("or", p.newCall("is null", level), p.newTermCall(function.SearchValue, level, operator, text)))
+	}
+	return p.newCall("or", direct, p.newCall("and", conditions...))
 }

@@ -67,8 +67,8 @@ func (p *parser) matchPastedJSON(fragment string) *sql.Node {
 			}
 			// Unlike a term, a member also matches at a greater depth in an event that has the field.
 			terms = append(terms, p.newCall("or", p.matchField(name, function.TermExact, text, ""),
-				p.newSearchCall(function.SearchMembers, p.newNode(sql.Star, ""), function.TermExact, text, "", "."+name),
-				p.newSearchCall(function.SearchNestedAtAnyDepth, p.newNode(sql.Star, ""), function.TermExact, text, name, "")))
+				p.newTermCall(function.SearchMembers, p.newNode(sql.Star, ""), function.TermExact, text, "", "."+name),
+				p.newTermCall(function.SearchNestedAtAnyDepth, p.newNode(sql.Star, ""), function.TermExact, text, name, "")))
 		}
 	}
 	if terms == nil {

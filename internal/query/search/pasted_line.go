@@ -43,7 +43,7 @@ func splitTrailingFilters(source string) (text, filters string) {
 
 // parseFilters sets p.filters from source, which follows p.source, and returns the names of their fields.
 func (p *parser) parseFilters(source string) []string {
-	filterParser := parser{source: source, baseOffset: p.baseOffset + len(p.source)}
+	filterParser := parser{version: p.version, source: source, baseOffset: p.baseOffset + len(p.source)}
 	for filterParser.skipSpace(); !filterParser.isAtGroupEnd(); filterParser.skipSpace() {
 		p.filters = append(p.filters, filterParser.parseUnary("", false))
 	}
@@ -75,7 +75,7 @@ func (p *parser) allowPastedLine(term *sql.Node, pair string) *sql.Node {
 	if match := finalValuePattern.FindStringSubmatch(p.pastedText); match != nil && p.longestWordRun < minPastedWordRun {
 		// The phrase level=info app=cart is also in level=info app=cart-api. Colour codes may precede the value.
 		pattern := `(?i)=(?:\x1b\[[\d;]*m)*` + regexp.QuoteMeta(match[1]) + `[-./]*(?:$|[^\w./-])`
-		line = p.newCall("and", line, p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermRegexp, pattern))
+		line = p.newCall("and", line, p.newTermCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermRegexp, pattern))
 	}
 	return p.newCall("or", term, line)
 }

@@ -51,29 +51,47 @@ func (p *parser) matchPatternPhrase(text string) *sql.Node {
 	return p.allowText(p.matchPattern(convention.MessageFields, text), text)
 }
 
-// parsePastedPattern translates a source that has a wildcard of patterns. If each is inside quotes, the source may also be
-// ordinary terms, as `pod:a "user <*> left"` is and `cannot open "<*>"` is not, so it matches in both ways.
+// parsePastedPattern translates a source that has a wildcard of patterns. If each is inside quotes or a term that names a pattern,
+// the source may also be ordinary terms, as `pod:a "user <*> left"` is and `cannot open "<*>"` is not, so it matches in both ways.
 func (p *parser) parsePastedPattern(wholeSource string, filterFields []string) Query {
 	query := Query{Predicate: p.matchPastedPattern(), Fields: filterFields}
-	if !pattern.HasWildcard(quotedPattern.ReplaceAllString(p.source, "")) {
-		if terms, err := parse(wholeSource, p.baseOffset, false); err == nil {
+	if !pattern.HasWildcard(quotedPattern.ReplaceAllString(p.removePatternTerms(p.source), "")) {
+		if terms, err := parse(wholeSource, p.baseOffset, p.version, false); err == nil {
 			query.Predicate = p.newCall("or", query.Predicate, terms.Predicate)
+			if p.removePatternTerms(p.source) != p.source {
+				query.Fields, query.Warnings = terms.Fields, terms.Warnings
+			}
 		}
 	}
 	query.Predicate = p.newCall("is true", query.Predicate)
 	return query
 }
 
-// mayBePastedPattern reports whether source has a wildcard of patterns, and no term that names a pattern.
-func mayBePastedPattern(source string) bool {
-	return pattern.HasWildcard(source) && !strings.Contains(source, patternName+":") && !strings.Contains(source, patternName+".")
+// patternTermPattern matches a term that names a pattern, with its value.
+var patternTermPattern = regexp.MustCompile(`(?:^|[\s(])[-!+]?` + patternName + `(?:\.[^\s:]+)?:=?(?:"(?:[^"\\]|\\.)*"|\S+)`)
+
+// removePatternTerms returns source without the terms that name a pattern.
+func (p *parser) removePatternTerms(source string) string {
+	if p.version < Version2 {
+		return source
+	}
+	return patternTermPattern.ReplaceAllString(source, " ")
+}
+
+// mayBePastedPattern reports whether the source has a wildcard of patterns. One in a term that names a pattern counts only beside
+// plain words, as in `invalid _pattern:<*> given`.
+func (p *parser) mayBePastedPattern() bool {
+	if p.version < Version2 {
+		return pattern.HasWildcard(p.source) && !strings.Contains(p.source, patternName+":") && !strings.Contains(p.source, patternName+".")
+	}
+	return pattern.HasWildcard(p.removePatternTerms(p.source)) || p.longestWordRun > 0 && pattern.HasWildcard(p.source)
 }
 
 // matchPastedPattern returns the term for a source that is a pattern, alone or after field terms.
 func (p *parser) matchPastedPattern() *sql.Node {
 	term := p.matchPatternPhrase(p.pastedText)
 	if prefix := leadingTermsPattern.FindString(p.pastedText); prefix != "" && !pattern.HasWildcard(prefix) {
-		if query, err := Parse(prefix, p.baseOffset); err == nil {
+		if query, err := Parse(prefix, p.baseOffset, p.version); err == nil {
 			term = p.newCall("or", term, p.newCall("and", query.Predicate, p.matchPatternPhrase(p.pastedText[len(prefix):])))
 		}
 	}

@@ -32,8 +32,9 @@ type Query struct {
 // parser reports a mistake by panicking with an *sql.Error, which Parse recovers.
 type parser struct {
 	Query
-	source string
-	index  int
+	version Version
+	source  string
+	index   int
 	// baseOffset is the offset of source in the enclosing statement.
 	baseOffset        int
 	depth, groupDepth int
@@ -50,21 +51,23 @@ type parser struct {
 }
 
 // Parse translates source, which starts at baseOffset of a statement. Every error is an *sql.Error.
-func Parse(source string, baseOffset int) (Query, error) { return parse(source, baseOffset, true) }
+func Parse(source string, baseOffset int, version Version) (Query, error) {
+	return parse(source, baseOffset, version, true)
+}
 
-func parse(wholeSource string, baseOffset int, allowsPastedPattern bool) (query Query, err error) {
+func parse(wholeSource string, baseOffset int, version Version, allowsPastedPattern bool) (query Query, err error) {
 	defer sql.RecoverError(&err)
 	if len(wholeSource) > maxSourceSize {
 		return query, sql.Errorf(baseOffset, "the search text has %d bytes, above the limit of %d", len(wholeSource), maxSourceSize)
 	}
 	source, filterSource := splitTrailingFilters(wholeSource)
 	unquoted := quotedPattern.ReplaceAllString(source, `""`)
-	p := parser{source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted), pastedText: strings.TrimSpace(source)}
+	p := parser{version: version, source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted), pastedText: strings.TrimSpace(source)}
 	filterFields := p.parseFilters(filterSource)
 	if p.skipSpace(); p.index == len(source) {
 		return Query{Predicate: p.newNode(sql.Boolean, "true")}, nil
 	}
-	if allowsPastedPattern && mayBePastedPattern(source) {
+	if allowsPastedPattern && p.mayBePastedPattern() {
 		return p.parsePastedPattern(wholeSource, filterFields), nil
 	}
 	p.warnAboutOtherSyntaxes(unquoted)
@@ -121,6 +124,19 @@ func (p *parser) newNode(kind sql.NodeKind, text string) *sql.Node {
 
 func (p *parser) newCall(name string, arguments ...*sql.Node) *sql.Node {
 	return sql.NewCall(p.baseOffset+p.index, name, arguments...)
+}
+
+// markVersion returns the spelling of an operator, or of the name of an attribute, that selects its meaning in p.version.
+func (p *parser) markVersion(name string) string {
+	if p.version < Version2 {
+		return name
+	}
+	return name + function.Version2Suffix
+}
+
+// newTermCall returns a call of a function that takes the operator of a term.
+func (p *parser) newTermCall(name string, subject *sql.Node, operator string, texts ...string) *sql.Node {
+	return p.newSearchCall(name, subject, append([]string{p.markVersion(operator)}, texts...)...)
 }
 
 // newSearchCall returns a call of one of the search functions of package function.
@@ -271,7 +287,7 @@ func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 	p.addSubstringTerm("", text, isQuoted)
 	term := p.matchSpellings(text, isQuoted, func(spelling string) *sql.Node {
 		operator, operand := chooseWordsOperator(spelling, isQuoted)
-		return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), operator, operand)
+		return p.newTermCall(function.SearchValue, p.newNode(sql.Star, ""), operator, operand)
 	})
 	if written := p.source[start:p.index]; !isQuoted && written != text {
 		return p.allowText(term, written) // The backslashes may be part of a pasted path or pattern.
@@ -296,7 +312,7 @@ func (p *parser) allowText(term *sql.Node, text string) *sql.Node {
 }
 
 func (p *parser) matchPhrase(text string) *sql.Node {
-	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text)
+	return p.newTermCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text)
 }
 
 // otherQuotesPattern is a phrase in backticks or in single or typographic quotes. Without the closing one, the first is an apostrophe.

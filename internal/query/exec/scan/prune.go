@@ -139,7 +139,7 @@ func isComparison(expression *plan.Expression) bool {
 	} else if expression.IsSearchFallback() {
 		return true
 	}
-	isCheap := expression.Kernel.Accepts != nil || slices.Contains([]string{"and", "or", "not", "is true", "is null", "in", "has_value", function.SearchValue}, expression.Name)
+	isCheap := expression.Kernel.Accepts != nil || slices.Contains([]string{"and", "or", "not", "is true", "is null", "in", "has_value", function.SearchValue, function.IsLevel}, expression.Name)
 	return isCheap && !slices.ContainsFunc(expression.Arguments, func(argument *plan.Expression) bool { return !isComparison(argument) })
 }
 

@@ -14,7 +14,7 @@ var falseExpression, trueExpression = &plan.Expression{Constant: value.NewBool(f
 
 // simplifyFilter returns filter without the alternatives of searches that cannot be true in the row group. It may read token filters.
 func (g *RowGroup) simplifyFilter(filter []*plan.Expression) []*plan.Expression {
-	if len(listAnyFieldSearches(filter)) == 0 {
+	if !slices.ContainsFunc(filter, hasAlternatives) {
 		return filter
 	}
 	filter = g.simplifyPredicates(filter)
@@ -27,6 +27,10 @@ func (g *RowGroup) simplifyFilter(filter []*plan.Expression) []*plan.Expression 
 	}
 	g.indexes.probeFilters(g.ctx, undecided, g.index, g.stats)
 	return g.simplifyPredicates(filter)
+}
+
+func hasAlternatives(predicate *plan.Expression) bool {
+	return predicate.Operation == plan.AnyField || predicate.IsSearchFallback() || slices.ContainsFunc(predicate.Arguments, hasAlternatives)
 }
 
 func listAnyFieldSearches(predicates []*plan.Expression) (searches []*plan.Expression) {
