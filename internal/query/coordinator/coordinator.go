@@ -144,7 +144,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	defer func() { progress.addCPUTime(query.TakeCPUTime()) }()
-	compiled, err := query.Compile(ctx, request.Query)
+	held := heldPlan{query: query}
+	defer held.release()
+	compiled, err := held.compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +194,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 			request = new(*request)
 			request.Query.IgnoresInputOrder = true
 			var compileErr error
-			if compiled, compileErr = query.Compile(ctx, request.Query); compileErr != nil {
+			if compiled, compileErr = held.compile(ctx, request.Query); compileErr != nil {
 				return nil, compileErr
 			}
 		case isMemoryError(err) && lostWorkers != nil:

@@ -48,7 +48,7 @@ func (e *execution) needsCutoff(files []catalogclient.File) bool {
 
 // applyCutoff finds where the page ends, by a scan of the first sort key alone. It returns a range that holds the whole page or,
 // unless that key is _time, replaces the request and the plan by ones with a SortBound.
-func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listing) (plan.TimeRange, error) {
+func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listing, held *heldPlan) (plan.TimeRange, error) {
 	bounds, request := e.plan.TimeRange, *e.request
 	if e.plan.TimeOrder == plan.Unordered {
 		finder, err := e.findSortBound(ctx, request, listing)
@@ -57,7 +57,7 @@ func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listi
 		}
 		request.Query.SortBound = new(finder.GetSortBound())
 		e.request = &request
-		e.plan, err = e.query.Compile(ctx, request.Query)
+		e.plan, err = held.compile(ctx, request.Query)
 		return bounds, err
 	}
 	// Earlier pages may have returned rows at the cursor's time, so the first timestamp of the range is not counted.
@@ -78,10 +78,11 @@ func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listi
 // findSortBound runs request with FindsSortBound over the files of listing, and returns its closed executor.
 func (e *execution) findSortBound(ctx context.Context, request queryclient.Request, listing catalogclient.Listing) (*exec.Executor, error) {
 	request.Query.FindsSortBound = true
-	compiled, err := e.query.Compile(ctx, request.Query)
+	compiled, releasePlan, err := e.query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
+	defer releasePlan()
 	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, progress: e.progress, lostWorkers: e.lostWorkers, bypassesSlices: true}
 	listing.Files = slices.Clone(listing.Files)
 	response, err := probe.execute(ctx, &listing)

@@ -125,7 +125,9 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 	}
 	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files) {
-		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
+		held := heldPlan{query: e.query}
+		defer held.release()
+		if neededRange, err = e.applyCutoff(ctx, *listing, &held); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -30,12 +31,16 @@ type sliceScanner struct {
 	template *execution
 	// client is nil if the plan shares no scan.
 	client *gatherClient
+	// releasePlan is nil if the plan is not charged, which takes a query that has ended and a tenant without room for it.
+	releasePlan func()
 }
 
 // openScanner implements timeslice.Request.OpenScanner. Probes answer a plan that names an identifier from a few row groups, so it
 // would gain nothing from the reads of others.
 func (e *execution) openScanner() timeslice.Scanner {
-	scanner := &sliceScanner{template: e}
+	scanner, query := &sliceScanner{template: e}, e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, rand.Text())
+	defer query.Close()
+	scanner.releasePlan, _ = query.HoldPlan(e.plan) // The update can outlive its query.
 	if e.plan.Shape == plan.Groups && !scan.NamesIdentifier(e.plan) {
 		scanner.client = e.tenant.gatherer.openClient(e.plan.Table)
 	}
@@ -46,6 +51,9 @@ func (e *execution) openScanner() timeslice.Scanner {
 func (s *sliceScanner) Close() {
 	if s.client != nil {
 		s.client.close()
+	}
+	if s.releasePlan != nil {
+		s.releasePlan()
 	}
 }
 

@@ -57,6 +57,8 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 		}
 	}
 	// A subquery's values are compiled into the plans, so that they prune files as literals do.
+	held := heldPlan{query: e.query}
+	defer held.release()
 	for len(e.plan.PendingSubqueries) > 0 {
 		number := e.plan.PendingSubqueries[0]
 		result, err := s.runStage(ctx, s.newStageExecution(number))
@@ -67,7 +69,7 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 			return nil, err
 		}
 		s.request.Query = s.request.Query.WithSubqueryResult(number, result.Rows)
-		if e.plan, err = e.query.Compile(ctx, s.request.Query); err != nil {
+		if e.plan, err = held.compile(ctx, s.request.Query); err != nil {
 			return nil, err
 		}
 	}

@@ -23,10 +23,12 @@ func (e *execution) scanWithWarnings(ctx context.Context, listing *catalogclient
 	}
 	neededListing := *listing
 	files = slices.DeleteFunc(files, func(file catalogclient.File) bool { return !e.neededRange.Overlaps(worker.GetTimeRange(&file)) })
+	held := heldPlan{query: e.query}
+	defer held.release()
 	for index, warningScan := range e.plan.WarningScans {
 		request := *e.request
 		request.Query.WarningScan, neededListing.Files = &plan.WarningScanRequest{Index: index, TimeRange: e.neededRange}, slices.Clone(files)
-		compiled, err := e.query.Compile(ctx, request.Query)
+		compiled, err := held.compile(ctx, request.Query)
 		if err != nil {
 			return nil, err
 		}

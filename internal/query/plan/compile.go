@@ -19,9 +19,6 @@ const (
 // Compile parses and binds request.SQL: a SELECT, or "DESCRIBE table [WHERE ...]", which returns the columns
 // name, kind and count of every field. Equal requests give equal plans. Errors are *apierror.Error with a position.
 func Compile(request Request) (*Plan, error) {
-	if len(request.Members) > 0 {
-		return compileMembers(request.Members)
-	}
 	stages, err := compileStatement(request)
 	if err != nil {
 		return nil, ConvertError(request.SQL, err)
@@ -46,6 +43,10 @@ func Compile(request Request) (*Plan, error) {
 		} else if err := addWarningScans(request, stage); err != nil {
 			return nil, ConvertError(request.SQL, err)
 		}
+	}
+	footprint := &Footprint{}
+	for _, stage := range stages {
+		footprint.addPlan(stage)
 	}
 	if selected := request.WarningScan; selected != nil {
 		p = p.WarningScans[selected.Index].Plan

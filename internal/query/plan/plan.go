@@ -77,7 +77,7 @@ type Request struct {
 	WarningScan *WarningScanRequest `cbor:",omitempty"`
 	// Grid, if not empty, is the argument of Plan.WithGrid.
 	Grid Grid `cbor:",omitempty"`
-	// Members, if not empty, replaces all other fields. The result is Combine of their plans.
+	// Members, if not empty, replaces all other fields. A query worker compiles each, and applies Combine.
 	Members []Request `cbor:",omitempty"`
 	// IgnoresInputOrder lets stage 0 read partitions if it satisfies CanIgnoreInputOrder. Its rows that tie in ORDER BY are then in the
 	// order of their hashes.
@@ -148,6 +148,8 @@ type Plan struct {
 	// Stages lists all of them, and PendingSubqueries those that must run first, in order. Only stage 0 has these.
 	Stages            []*Plan
 	PendingSubqueries []int
+	// Footprint is nil if Combine has made the plan.
+	Footprint *Footprint
 	// MaxRowCount is the largest number of result rows.
 	MaxRowCount int64
 	// Table is "logs", "spans" or "events", unless the plan reads Input.

@@ -1,7 +1,5 @@
 package plan
 
-import "slices"
-
 // MaxMemberCount bounds the Members of a plan.
 const MaxMemberCount = 32
 
@@ -44,17 +42,4 @@ func (p *Plan) SelectMemberFields(fields FieldSet, index int) FieldSet {
 		fields >>= len(member.NamedFields)
 	}
 	return fields & (1<<len(members[index].NamedFields) - 1)
-}
-
-// compileMembers implements Compile for a request with Members.
-func compileMembers(requests []Request) (*Plan, error) {
-	members := slices.Grow([]*Plan(nil), len(requests))
-	for _, request := range requests {
-		member, err := Compile(request)
-		if err != nil {
-			return nil, err
-		}
-		members = append(members, member)
-	}
-	return Combine(members), nil
 }

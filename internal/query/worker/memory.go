@@ -21,9 +21,31 @@ type memoryPool struct {
 	usedBytes int64
 }
 
-type tenantMemory struct{ usedBytes int64 }
+type tenantMemory struct {
+	// usedBytes includes those of plans.
+	usedBytes int64
+	plans     heldPlans
+}
 
 func (p *memoryPool) computeSharedCapacity() int64 { return p.capacity / 4 * 3 }
+
+// checkRoomLocked fails unless owner may add byteCount.
+func (p *memoryPool) checkRoomLocked(owner *tenantMemory, byteCount int64) error {
+	available := p.computeSharedCapacity()
+	if owner.usedBytes+byteCount <= p.capacity/32 {
+		available = p.capacity
+	}
+	if p.usedBytes+byteCount > available {
+		return apierror.New(apierror.Throttled, CodeMemoryExhausted,
+			"a query worker is out of memory, and the tenant's queries use %d of its %d bytes", owner.usedBytes, p.capacity)
+	}
+	return nil
+}
+
+func (p *memoryPool) addLocked(owner *tenantMemory, byteCount int64) {
+	owner.usedBytes += byteCount
+	p.usedBytes += byteCount
+}
 
 // queryMemory is the memory of one query on one worker. As a vector.Budget it serves the scans, which the coordinator can run
 // again beside fewer others. What they give way to cannot be repeated so simply: mergeBudget serves the merges and the held outputs.
@@ -55,18 +77,12 @@ func (m *queryMemory) Reserve(byteCount int64) error {
 
 // reserveLocked adds byteCount if it is at most freeBytes, and the pool has room.
 func (m *queryMemory) reserveLocked(byteCount, freeBytes int64) error {
-	pool := m.pool
 	if byteCount > freeBytes {
 		return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
 			"the query needs more than its memory limit of %d bytes on each worker (query_memory_bytes): narrow the time range or group by fewer values", m.limit)
 	}
-	available := pool.computeSharedCapacity()
-	if m.tenant.usedBytes+byteCount <= pool.capacity/32 {
-		available = pool.capacity
-	}
-	if pool.usedBytes+byteCount > available {
-		return apierror.New(apierror.Throttled, CodeMemoryExhausted,
-			"a query worker is out of memory, and the tenant's queries use %d of its %d bytes", m.tenant.usedBytes, pool.capacity)
+	if err := m.pool.checkRoomLocked(m.tenant, byteCount); err != nil {
+		return err
 	}
 	m.addLocked(byteCount)
 	return nil
@@ -112,6 +128,5 @@ func (m *queryMemory) releaseAll() {
 
 func (m *queryMemory) addLocked(byteCount int64) {
 	m.usedBytes += byteCount
-	m.tenant.usedBytes += byteCount
-	m.pool.usedBytes += byteCount
+	m.pool.addLocked(m.tenant, byteCount)
 }

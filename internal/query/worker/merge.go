@@ -78,10 +78,11 @@ func (w *Worker) RunMerge(ctx context.Context, request *MergeRequest, fetch Fetc
 }
 
 func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch FetchFunc) (*Result, error) {
-	p, err := q.Compile(ctx, request.Query)
+	p, releasePlan, err := q.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
+	defer releasePlan()
 	thread, result := q.NewMergeThread(), &Result{}
 	target := exec.NewPartitionExecutor(p, thread.getOptions())
 	defer target.Close()
@@ -93,10 +94,11 @@ func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch Fetch
 		for _, stage := range p.Input.ListStages() {
 			stageRequest := request.Query
 			stageRequest.Stage, stageRequest.WarningScan = stage, nil
-			stagePlan, err := q.Compile(ctx, stageRequest)
+			stagePlan, releaseStagePlan, err := q.Compile(ctx, stageRequest)
 			if err != nil {
 				return nil, err
 			}
+			defer releaseStagePlan()
 			executors[stage] = exec.NewPartitionExecutor(stagePlan, thread.getOptions())
 			defer executors[stage].Close()
 			inputs = append(inputs, executors[stage])

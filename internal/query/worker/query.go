@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"context"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
-	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -122,15 +120,6 @@ func (q *Query) getScanResources() *scanResources {
 // newScanJob returns a job of the scheduler of the tenant's scans in progress.
 func (q *Query) newScanJob() *fairqueue.Job {
 	return q.getScanResources().scans.NewRankedJob(q.tenant.ID, 1, &q.rank.value)
-}
-
-// Compile compiles the query with a CPU slot, since a large statement is as costly as a scan.
-func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *plan.Plan, err error) {
-	err = q.NewThread().Run(ctx, func() (err error) {
-		compiled, err = plan.Compile(request)
-		return err
-	})
-	return compiled, err
 }
 
 // Budget returns the query's memory budget on this worker, for what cannot be repeated as a scan can.

@@ -119,10 +119,11 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
-	p, err := query.Compile(ctx, request.Query)
+	p, releasePlan, err := query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
+	defer releasePlan()
 	if result, err = query.scanFiles(ctx, p, request.Task); err != nil {
 		return nil, err
 	}
