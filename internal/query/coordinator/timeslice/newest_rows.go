@@ -39,6 +39,9 @@ func (u *update) advanceNewestRows(ctx context.Context) (isComplete bool, err er
 	stepStart := int64(math.MinInt64)
 	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
 		stepStart = findStepStart(files.Files, gaps[:1], u.stepRowCount)
+		if u.isStepShortened = u.skipsGaps && len(set.spans) > 0; u.isStepShortened {
+			stepStart = set.spans[0].Min
+		}
 	}
 	var gapGrid plan.Grid
 	for _, gap := range trimGaps(gaps, stepStart) {

@@ -16,7 +16,12 @@ import (
 
 // A query joins the fill of another during its first step, just after a commit that the step's listing lacks.
 func TestPartialResultsHaveEveryCommitBeforeTheirQuery(t *testing.T) {
-	timeslice.SetFirstStepRowCount(t, 100)
+	t.Run("many steps", func(t *testing.T) { checkPartialResultsOfALateQuery(t, 100) })
+	t.Run("two steps", func(t *testing.T) { checkPartialResultsOfALateQuery(t, 1200) })
+}
+
+func checkPartialResultsOfALateQuery(t *testing.T, firstStepRowCount int64) {
+	timeslice.SetFirstStepRowCount(t, firstStepRowCount)
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
 		const sql, lateCount = "SELECT count(*) FILTER (WHERE sequence >= 2000) FROM logs", 5
 		x.commitHistory(10*time.Hour, 100, 20)

@@ -68,7 +68,9 @@ type updateState struct {
 	// startedStepCount numbers the steps. lastStep is the last one that has succeeded.
 	startedStepCount int
 	lastStep         finishedStep
-	clientCount      int
+	// hasNewPreviewer is set if a query that takes previews has arrived since the last step started.
+	hasNewPreviewer bool
+	clientCount     int
 	// abandonTimer runs while an update has no client.
 	abandonTimer *time.Timer
 	// division is nil unless one is running.
@@ -110,7 +112,7 @@ type outcome struct {
 func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 	s, lock := w.store, w.window.lock
 	var waiting *waiter
-	earlierStepCount := w.addClient(request.Plan.TimeRange.Min)
+	earlierStepCount := w.addClient(request.Plan.TimeRange.Min, request.Preview != nil)
 	defer func() { w.removeClient(ctx, waiting) }()
 	outcomes, startedFill := make(chan outcome, 1), make(chan struct{})
 	startUpdate := func() {
@@ -161,10 +163,11 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 }
 
 // addClient returns the number of steps that have started before the client.
-func (w *Window) addClient(start int64) (earlierStepCount int) {
+func (w *Window) addClient(start int64, takesPreviews bool) (earlierStepCount int) {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	w.window.clientCount++
+	w.window.hasNewPreviewer = w.window.hasNewPreviewer || takesPreviews
 	if w.window.stopAbandonTimerLocked(); w.window.supersedeFirstScan != nil && start != w.window.firstStart {
 		w.window.supersedeFirstScan()
 	}
@@ -294,6 +297,7 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
 		s.mutex.Lock()
 		shared.startedStepCount++
+		u.skipsGaps, shared.hasNewPreviewer = shared.hasNewPreviewer && u.hasRunStep && !u.skipsGaps, false
 		s.mutex.Unlock()
 		if isComplete, err = u.runStep(ctx); err != nil {
 			return nil, w.classifyError(ctx, err)

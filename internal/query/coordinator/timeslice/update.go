@@ -59,7 +59,9 @@ type update struct {
 	stepRowCount int64
 	// scanDuration is that of the scans of the current step.
 	scanDuration time.Duration
-	// isStepShortened is set if another fill has chosen the start of the current step.
+	// skipsGaps limits the current step to the commits, unless the set is empty, so that a query that has just arrived can preview it soon.
+	skipsGaps bool
+	// isStepShortened is set if another fill or skipsGaps has chosen the start of the current step.
 	isStepShortened    bool
 	isFill, isDivision bool
 	hasRunStep         bool
@@ -178,6 +180,9 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 func (u *update) chooseStepStart(ctx context.Context, files []catalogclient.File, gaps []plan.TimeRange) (start int64, err error) {
 	if len(u.set.spans) > 0 && sumPastDurations(gaps) <= maxRefreshGap {
 		return math.MinInt64, nil
+	}
+	if u.isStepShortened = u.skipsGaps && len(u.set.spans) > 0; u.isStepShortened {
+		return u.set.spans[len(u.set.spans)-1].Min, nil
 	}
 	proposal := StepProposal{Bounds: u.bounds, Start: findStepStart(files, gaps, u.stepRowCount), IsFirstStep: len(u.set.spans) == 0}
 	proposal.Bounds.Max = addSaturating(u.bounds.Min, max(clipToPast(u.bounds, time.Now()), 0))
