@@ -24,15 +24,16 @@ func (x *Index) ListUsageEntries() []packmeta.Entry {
 	return slices.Collect(maps.Values(x.entries[packmeta.TierUsage]))
 }
 
-// checkUsageIsCounted fails if the usage of an hour of selection is due to be final at now, and the next update could still add commits to it.
-func (x *Index) checkUsageIsCounted(selection *usage.Selection, now time.Time) error {
+// checkUsageIsCounted fails if the usage of an hour of selection is due to be final at now, and the next update could still add commits
+// to it. So it does until the commits up to completeSnapshot are counted, since a restore can undo an update that was listed.
+func (x *Index) checkUsageIsCounted(selection *usage.Selection, now time.Time, completeSnapshot int64) error {
 	head := packmeta.FindUsageHead(x.ListUsageEntries()).Usage
-	if max(head.Hour, selection.FirstHour) > min(usage.GetHour(now.Add(-usage.FinalityDelay))-1, selection.LastHour) {
+	if head.CountedRevision >= completeSnapshot && max(head.Hour, selection.FirstHour) > min(usage.GetHour(now.Add(-usage.FinalityDelay))-1, selection.LastHour) {
 		return nil
 	}
 	for entry := range x.Entries(packmeta.TierWriter, packmeta.TierFinal) {
 		if entry.HasUncountedUsage(head.CountedRevision) {
-			return apierror.New(apierror.Unavailable, catalogclient.CodeUsageNotCounted, "the commits after snapshot %d are not counted yet, and may belong to an hour that has ended", head.CountedRevision)
+			return apierror.New(apierror.Unavailable, catalogclient.CodeUsageNotCounted, "the commits after snapshot %d are not counted yet, after an outage or a restore", head.CountedRevision)
 		}
 	}
 	return nil
@@ -43,10 +44,11 @@ func (s *server) serveUsage(ctx context.Context, selection *usage.Selection) (*u
 	if _, err := s.establishSnapshot(ctx, false); err != nil {
 		return nil, err
 	}
-	if snapshot := s.replica.GetVersion().Snapshot; snapshot < s.replica.completeSnapshot.Load() {
+	completeSnapshot := s.replica.completeSnapshot.Load()
+	if snapshot := s.replica.GetVersion().Snapshot; snapshot < completeSnapshot {
 		return nil, newIncompleteSnapshotError(snapshot)
 	}
-	if err := s.replica.checkUsageIsCounted(selection, clock.Now()); err != nil {
+	if err := s.replica.checkUsageIsCounted(selection, clock.Now(), completeSnapshot); err != nil {
 		return nil, err
 	}
 	flow := objstore.MaintenanceFlow

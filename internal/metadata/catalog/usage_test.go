@@ -15,7 +15,7 @@ import (
 
 func TestFinalHourIsNotListedWhileItsCommitsAreUncounted(t *testing.T) {
 	const hour = 500_000
-	index, revision := NewIndex(), int64(0)
+	index, revision, completeSnapshot := NewIndex(), int64(0), int64(0)
 	addPack := func(pack *packmeta.Pack) {
 		revision++
 		index.Apply(&packmeta.EntryUpdate{Snapshot: revision, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: revision}}})
@@ -32,7 +32,7 @@ func TestFinalHourIsNotListedWhileItsCommitsAreUncounted(t *testing.T) {
 		addPack(pack)
 	}
 	isRefused := func(firstHour, lastHour usage.Hour, timeAfterHour time.Duration) bool {
-		err := index.checkUsageIsCounted(&usage.Selection{FirstHour: firstHour, LastHour: lastHour}, usage.GetHourStart(hour+1).Add(timeAfterHour))
+		err := index.checkUsageIsCounted(&usage.Selection{FirstHour: firstHour, LastHour: lastHour}, usage.GetHourStart(hour+1).Add(timeAfterHour), completeSnapshot)
 		return apierror.HasCode(err, catalogclient.CodeUsageNotCounted)
 	}
 
@@ -46,4 +46,9 @@ func TestFinalHourIsNotListedWhileItsCommitsAreUncounted(t *testing.T) {
 	addHead(hour + 1)
 	addCommit()
 	require.False(t, isRefused(hour, hour, time.Minute), "the commit follows an update of the next hour")
+	completeSnapshot = revision
+	require.True(t, isRefused(hour+1, hour+1, time.Minute), "a restore may have undone the update that counted the commit")
+	addHead(hour + 1)
+	addCommit()
+	require.False(t, isRefused(hour+1, hour+1, time.Minute))
 }
