@@ -66,6 +66,7 @@ func Run(ctx context.Context, n *node.Node, w *worker.Worker, files *catalogclie
 	for isIdle := false; !isIdle && drainCtx.Err() == nil; isIdle = w.IsIdle() {
 		time.Sleep(drainInterval)
 	}
+	c.StopQueries()
 	if c.costs.HasCosts() && views.GetView().ClusterVersion >= release.ClusterVersion3 {
 		updateCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), usageUpdateTimeout)
 		defer cancel()

@@ -110,6 +110,8 @@ func (c *Coordinator) Query(parent context.Context, request *queryclient.Request
 		status.Progress.FilesDone, status.Progress.RowsDone = status.Progress.FilesTotal, status.Progress.RowsTotal
 	case errors.Is(context.Cause(ctx), errCancelled):
 		status.State, err = api.QueryCancelled, errCancelled
+	case errors.Is(context.Cause(ctx), routing.ErrWorkerStopped):
+		status.State, err = api.QueryCancelled, routing.ErrWorkerStopped
 	case parent.Err() != nil, errors.Is(err, routing.ErrRedirected):
 		status.State = api.QueryCancelled
 	default:
@@ -124,6 +126,13 @@ func (c *Coordinator) Query(parent context.Context, request *queryclient.Request
 		c.history.add(&request.Tenant, &status)
 	}
 	return response, err
+}
+
+// StopQueries ends the running queries, which their gateways then send to another worker.
+func (c *Coordinator) StopQueries() {
+	for _, query := range c.running.list(nil, "") {
+		query.cancel(routing.ErrWorkerStopped)
+	}
 }
 
 // GetStatus serves queryclient.StatusProcedure.

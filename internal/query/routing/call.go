@@ -19,6 +19,12 @@ const CodeRedirected = "query_redirected"
 // ErrRedirected is a worker's refusal to repeat long work of the first available worker of the shard, which still answers it.
 var ErrRedirected = apierror.New(apierror.Unavailable, CodeRedirected, "the tenant's first query worker still responds")
 
+// CodeWorkerStopped is the code of ErrWorkerStopped.
+const CodeWorkerStopped = "query_worker_stopped"
+
+// ErrWorkerStopped ends the queries that outlast a worker's drain. It says nothing about the query or about the other workers.
+var ErrWorkerStopped = apierror.New(apierror.Unavailable, CodeWorkerStopped, "the query worker was stopped while the query ran")
+
 const (
 	// MaxAttempts is the number of workers that one call tries.
 	MaxAttempts = 3
@@ -38,6 +44,8 @@ const (
 //
 // After a failed probe the earlier attempt keeps running, since the worker may only be overloaded.
 // Exactly one attempt's result is returned; the others are cancelled and may end after Call returns.
+//
+// After an ErrWorkerStopped, Call chooses again among all other workers, since those that it has tried may have restarted.
 //
 // After an ErrRedirected, Call tries the workers in the order of shard whatever their health, and each only once all running
 // attempts have failed. call must not let those be redirected.
@@ -65,18 +73,23 @@ func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Each attempt has up to two events, and a redirect can double the attempts.
-	events := make(chan event, 4*len(candidates))
+	events := make(chan event, 1)
+	sendEvent := func(sent event) {
+		select {
+		case events <- sent:
+		case <-ctx.Done():
+		}
+	}
 	runAttempt := func(attempt int, node Node) {
 		tuning.GrowStack()
 		if r.isUnreachable(node) {
-			events <- event{attempt: attempt, isFinal: true, err: newNoResponseError(node)}
+			sendEvent(event{attempt: attempt, isFinal: true, err: newNoResponseError(node)})
 			return
 		}
 		attemptCtx, abandon := context.WithCancel(ctx)
 		defer abandon()
 		monitor := time.AfterFunc(minProbeInterval, func() {
-			r.monitorCall(attemptCtx, node, hedgedAge, func() { events <- event{attempt: attempt} })
+			r.monitorCall(attemptCtx, node, hedgedAge, func() { sendEvent(event{attempt: attempt}) })
 			abandon()
 		})
 		defer monitor.Stop()
@@ -86,7 +99,7 @@ func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge 
 		} else if attemptCtx.Err() != nil {
 			err = newNoResponseError(node)
 		}
-		events <- event{attempt: attempt, isFinal: true, value: value, err: err}
+		sendEvent(event{attempt: attempt, isFinal: true, value: value, err: err})
 	}
 
 	go runAttempt(0, candidates[0])
@@ -109,6 +122,9 @@ func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge 
 				if !isRedirected {
 					candidates, isRedirected = listRedirectedCandidates(shard, candidates[:startedCount], candidates[next.attempt]), true
 				}
+			} else if failure.Code == CodeWorkerStopped {
+				others, _ := r.SortByHealth(slices.DeleteFunc(slices.Clone(shard), func(node Node) bool { return node == candidates[next.attempt] }))
+				candidates = slices.Concat(candidates[:startedCount], others[:min(len(others), MaxAttempts)])
 			} else if failure.Code != rpc.CodeUnreachable && failure.Code != CodeNoWorker {
 				if refusalCount++; refusalCount == maxRefusals {
 					return zero, next.err

@@ -91,6 +91,9 @@ func (c *Cluster) GetWorker(name string) *worker.Worker {
 	return c.workers[name]
 }
 
+// StopQueries ends the queries that a worker coordinates, as its shutdown does.
+func (c *Cluster) StopQueries(name string) { c.coordinators[name].StopQueries() }
+
 // SumQueryMemory returns the memory that queries have reserved on all workers.
 func (c *Cluster) SumQueryMemory() (byteCount int64) {
 	for _, w := range c.workers {
