@@ -118,14 +118,16 @@ func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge 
 			if failure == nil || failure.Class != apierror.Unavailable {
 				return next.value, next.err
 			}
-			if failure.Code == CodeRedirected {
+			switch failure.Code {
+			case CodeRedirected:
 				if !isRedirected {
 					candidates, isRedirected = listRedirectedCandidates(shard, candidates[:startedCount], candidates[next.attempt]), true
 				}
-			} else if failure.Code == CodeWorkerStopped {
+			case CodeWorkerStopped:
 				others, _ := r.SortByHealth(slices.DeleteFunc(slices.Clone(shard), func(node Node) bool { return node == candidates[next.attempt] }))
 				candidates = slices.Concat(candidates[:startedCount], others[:min(len(others), MaxAttempts)])
-			} else if failure.Code != rpc.CodeUnreachable && failure.Code != CodeNoWorker {
+			case rpc.CodeUnreachable, CodeNoWorker:
+			default:
 				if refusalCount++; refusalCount == maxRefusals {
 					return zero, next.err
 				}

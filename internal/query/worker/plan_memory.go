@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -10,6 +11,10 @@ import (
 
 // planShareDivisor gives a tenant's plans a quarter of the pool. Queries that only wait hold them, and must leave room for those that scan.
 const planShareDivisor = 4
+
+// listPlanBytesPerSQLByte is about the ratio for a list of IDs. With it, a statement that would not fit is refused before it takes the
+// CPU time of the tenant's running queries.
+const listPlanBytesPerSQLByte = 50
 
 // heldPlans is the part of a tenant's memory that its plans take. The mutex of the pool guards it.
 type heldPlans struct {
@@ -24,6 +29,9 @@ func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *pl
 		return q.compileMembers(ctx, request.Members)
 	}
 	err = q.NewThread().Run(ctx, func() (err error) {
+		if err := q.worker.memory.checkPlanShare(&q.state.memory, listPlanBytesPerSQLByte*int64(len(request.SQL))); err != nil {
+			return err
+		}
 		if compiled, err = plan.Compile(request); err == nil {
 			release, err = q.HoldPlan(compiled)
 		}
@@ -65,18 +73,29 @@ func (q *Query) HoldPlan(p *plan.Plan) (release func(), err error) {
 	}, nil
 }
 
+func (p *memoryPool) checkPlanShare(owner *tenantMemory, byteCount int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.checkPlanShareLocked(owner, byteCount)
+}
+
+// checkPlanShareLocked fails if byteCount does not fit beside the other plans of owner.
+func (p *memoryPool) checkPlanShareLocked(owner *tenantMemory, byteCount int64) error {
+	if heldBytes, limit := owner.plans.byteCount, p.capacity/planShareDivisor; heldBytes > 0 && heldBytes+byteCount > limit {
+		return apierror.New(apierror.Throttled, CodeMemoryExhausted, "the tenant's compiled statements use %d bytes of a query worker, and the limit is %d", heldBytes, limit)
+	}
+	return nil
+}
+
 func (p *memoryPool) addPlanReference(owner *tenantMemory, footprint *plan.Footprint) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	held, byteCount := &owner.plans, footprint.ByteCount
 	if held.referenceCounts[footprint] == 0 {
-		switch limit := p.capacity / planShareDivisor; {
-		case byteCount > limit:
+		if limit := p.capacity / planShareDivisor; byteCount > limit {
 			return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit, "the compiled statement needs %d bytes, and the limit is %d: shorten its lists", byteCount, limit)
-		case held.byteCount+byteCount > limit:
-			return apierror.New(apierror.Throttled, CodeMemoryExhausted, "the tenant's compiled statements use %d bytes of a query worker, and the limit is %d", held.byteCount, limit)
 		}
-		if err := p.checkRoomLocked(owner, byteCount); err != nil {
+		if err := cmp.Or(p.checkPlanShareLocked(owner, byteCount), p.checkRoomLocked(owner, byteCount)); err != nil {
 			return err
 		}
 		if held.byteCount += byteCount; held.referenceCounts == nil {
