@@ -25,14 +25,20 @@ var (
 func WriteJSON(w http.ResponseWriter, status int, value any) error {
 	scratch := body.GetBuffer(0)
 	defer scratch.Release()
-	encoded := bytes.NewBuffer(scratch.Bytes)
+	encoded, err := AppendJSON(scratch.Bytes, value)
+	if err == nil {
+		WriteBody(w, status, JSONContentType, encoded)
+	}
+	return err
+}
+
+// AppendJSON appends the body that WriteJSON sends for value.
+func AppendJSON(data []byte, value any) ([]byte, error) {
+	encoded := bytes.NewBuffer(data)
 	encoder := json.NewEncoder(encoded)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
-	}
-	WriteBody(w, status, JSONContentType, encoded.Bytes())
-	return nil
+	err := encoder.Encode(value)
+	return encoded.Bytes(), err
 }
 
 // WriteBody writes data as the whole reply.

@@ -53,7 +53,7 @@ type API struct {
 	cursorKeys [][]byte
 	// Exports have their own budget, so that a tenant's slow downloads do not throttle its dashboards.
 	replyBudget, exportBudget *replyBudget
-	// mergeSlots bounds the merges of patterns.
+	// mergeSlots bounds the merges of patterns, and the decoding and encoding of events.
 	mergeSlots *fairqueue.Scheduler
 }
 

@@ -91,9 +91,11 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 		slices.Reverse(window.events)
 		window.anchorIndex = len(window.events) - 1 - window.anchorIndex
 	}
-	return writeChargedJSON(w, api.ContextResponse{
-		Events: annotateEvents(window.events), EventIndex: window.anchorIndex, SourceFields: body.SourceFields, SourceCandidates: sourceCandidates,
-		Stats: summarizeQueries(start, window.responses...),
+	return q.writeEventReply(r.Context(), w, caller.Tenant, func() any {
+		return api.ContextResponse{
+			Events: annotateEvents(window.events), EventIndex: window.anchorIndex, SourceFields: body.SourceFields, SourceCandidates: sourceCandidates,
+			Stats: summarizeQueries(start, window.responses...),
+		}
 	})
 }
 

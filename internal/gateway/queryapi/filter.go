@@ -129,18 +129,23 @@ func splitCells(rows []byte) (cells []json.RawMessage) {
 
 // listEvents runs a SELECT * query.
 func (q *API) listEvents(ctx context.Context, query *filterQuery, memory *replyMemory) ([]api.Event, *queryclient.Response, error) {
-	rows, response, err := q.runFilterQuery(ctx, query, 2, memory)
+	response, err := q.sendFilterQuery(ctx, query, memory)
 	if err != nil {
 		return nil, nil, err
 	}
-	events := make([]api.Event, len(rows))
-	for i, row := range rows {
-		if err := events[i].Time.UnmarshalJSON(row[0]); err != nil {
-			return nil, nil, fmt.Errorf("decode _time of generated query: %w", err)
+	var events []api.Event
+	err = q.runInSlot(ctx, memory.owner, func() error {
+		rows, err := splitRows(response, 2)
+		events = make([]api.Event, len(rows))
+		for i, row := range rows {
+			if err := events[i].Time.UnmarshalJSON(row[0]); err != nil {
+				return fmt.Errorf("decode _time of generated query: %w", err)
+			}
+			events[i].Fields = row[1]
 		}
-		events[i].Fields = row[1]
-	}
-	return events, response, nil
+		return err
+	})
+	return events, response, err
 }
 
 // truncateOnOverflow calls runQuery, which runs query. If the result has too many rows, it limits query to the first ones by sortKey,

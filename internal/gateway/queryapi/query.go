@@ -53,7 +53,12 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		return err
 	}
 	if body.Progress || body.PartialResults {
-		stream := &queryStream{w: w, memory: memory, annotates: body.Annotate}
+		stream := &queryStream{w: w, memory: memory}
+		if ctx := r.Context(); body.Annotate {
+			stream.annotate = func(response *queryclient.Response) ([]api.Annotation, error) {
+				return q.annotateRowsInSlot(ctx, caller.Tenant, response)
+			}
+		}
 		defer stream.stopUpdates()
 		request.OnProgress, request.AcceptsPartials = stream.writeUpdate, body.PartialResults
 		return stream.finish(q.computeReply(r.Context(), request, memory, body.Annotate, start))
@@ -97,7 +102,7 @@ func (q *API) computeReply(ctx context.Context, request *queryclient.Request, me
 		suffix.NextCursor = q.encodeCursor(request, queryCursor{Now: request.Query.Now, Position: plan.AbbreviateCursor(position), Snapshot: response.Snapshot})
 	}
 	if annotates {
-		if suffix.Annotations, err = annotateRows(response); err != nil {
+		if suffix.Annotations, err = q.annotateRowsInSlot(ctx, memory.owner, response); err != nil {
 			return nil, err
 		}
 	}

@@ -20,9 +20,10 @@ import (
 // queryStream writes the reply to a query that asked for progress: any number of api.QueryUpdate lines, and then the ordinary reply
 // or an api.StreamError. The status is sent with the first line, so a query that fails before has an ordinary error reply.
 type queryStream struct {
-	w         http.ResponseWriter
-	memory    *replyMemory
-	annotates bool
+	w      http.ResponseWriter
+	memory *replyMemory
+	// annotate is nil unless the client has asked for annotations.
+	annotate func(*queryclient.Response) ([]api.Annotation, error)
 
 	mutex                  sync.Mutex // guards the fields below, and w until stopUpdates
 	hasStarted, hasStopped bool
@@ -34,8 +35,8 @@ func (s *queryStream) writeUpdate(status api.QueryStatus, partial *queryclient.P
 	// Under a shortage of reply memory, the client gets only the progress.
 	if update.SQL = ""; partial != nil && s.memory.reserve(len(partial.Result.Rows)) == nil {
 		update.Result = &api.PartialResult{Columns: partial.Result.Columns, Rows: json.RawMessage(partial.Result.Rows), Covered: convertCoveredRange(partial.Covered)}
-		if s.annotates {
-			update.Result.Annotations, _ = annotateRows(&queryclient.Response{Result: partial.Result}) // The last line reports an error.
+		if s.annotate != nil {
+			update.Result.Annotations, _ = s.annotate(&queryclient.Response{Result: partial.Result}) // The last line reports an error.
 		}
 	}
 	line, err := json.Marshal(update)

@@ -71,10 +71,12 @@ func (q *API) handleTail(w http.ResponseWriter, r *http.Request, caller auth.Cal
 	if position := response.Result.NextCursor; position != "" {
 		next.AfterSnapshot, next.Now, next.Position = query.AfterSnapshot, query.Query.Now, position
 	}
-	return writeChargedJSON(w, api.TailResponse{
-		Events:  annotateEvents(events),
-		Cursor:  q.encodeCursor(&cursorScope, next),
-		HasMore: next.AfterSnapshot != 0 || query.UntilSnapshot != 0,
-		Stats:   summarizeQueries(start, response),
+	return q.writeEventReply(r.Context(), w, caller.Tenant, func() any {
+		return api.TailResponse{
+			Events:  annotateEvents(events),
+			Cursor:  q.encodeCursor(&cursorScope, next),
+			HasMore: next.AfterSnapshot != 0 || query.UntilSnapshot != 0,
+			Stats:   summarizeQueries(start, response),
+		}
 	})
 }

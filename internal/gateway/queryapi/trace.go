@@ -67,14 +67,16 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// The search also finds a span of another trace whose text mentions this one.
-	normalizedID := convention.TraceID.Normalize(value.NewString(traceID))
-	spans := slices.DeleteFunc(annotateEvents(events[0]), func(span api.Event) bool {
-		return span.Annotation.TraceIDField != "" && span.Annotation.TraceID != normalizedID
-	})
-	return writeChargedJSON(w, api.TraceResponse{
-		TraceID: traceID, Spans: spans, Logs: annotateEvents(events[1]),
-		Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, slices.DeleteFunc(responses[:], func(response *queryclient.Response) bool { return response == nil })...),
+	return q.writeEventReply(r.Context(), w, caller.Tenant, func() any {
+		// The search also finds a span of another trace whose text mentions this one.
+		normalizedID := convention.TraceID.Normalize(value.NewString(traceID))
+		spans := slices.DeleteFunc(annotateEvents(events[0]), func(span api.Event) bool {
+			return span.Annotation.TraceIDField != "" && span.Annotation.TraceID != normalizedID
+		})
+		return api.TraceResponse{
+			TraceID: traceID, Spans: spans, Logs: annotateEvents(events[1]),
+			Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, slices.DeleteFunc(responses[:], func(response *queryclient.Response) bool { return response == nil })...),
+		}
 	})
 }
 
