@@ -134,6 +134,7 @@ func IsRetryable(err error) bool {
 type call struct {
 	method string
 	path   string
+	route  Route
 	header http.Header
 	body   []byte
 	// retryHeader is added to header from the second attempt on.
@@ -182,11 +183,11 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 	if gatewayCount == 0 {
 		return errors.New("no gateway URL is configured")
 	}
-	firstIndex := c.config.Monitor.ChooseFirstIndex(c.config.URLs, int((c.nextIndex.Add(1)-1)%uint64(gatewayCount)))
+	firstIndex := c.config.Monitor.ChooseFirstIndex(c.config.URLs, int((c.nextIndex.Add(1)-1)%uint64(gatewayCount)), apiCall.route)
 	timeoutCount, maxTimeout := 0, maxTimeoutFactor*apiCall.timeout
 	for attempt := 1; ; attempt++ {
 		baseURL := c.config.URLs[(firstIndex+attempt-1)%gatewayCount]
-		body, err := c.config.Monitor.runAttempt(ctx, baseURL, apiCall.isRepeatable(), func(ctx context.Context) ([]byte, error) {
+		body, err := c.config.Monitor.runAttempt(ctx, baseURL, apiCall, func(ctx context.Context) ([]byte, error) {
 			return c.sendOnce(ctx, baseURL, apiCall)
 		})
 		if err == nil {

@@ -64,7 +64,7 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 	}
 	var response api.IngestResponse
 	err := c.sendWithRetries(ctx, call{
-		method:      http.MethodPost,
+		route: IngestRoute, method: http.MethodPost,
 		path:        path,
 		header:      header,
 		retryHeader: retryHeader,

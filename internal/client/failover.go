@@ -18,13 +18,23 @@ const (
 	probeTimeout = 10 * time.Second
 	// probeTimeRatio is how many times slower than another gateway's a probe may be.
 	probeTimeRatio = 4
-	// refusalPenalty is how long after a 503 calls start at another gateway.
+	// refusalPenalty is how long after a 503 the calls of that Route start at another gateway.
 	refusalPenalty = time.Second
 	// maxSilenceWithoutAlternative is how long a gateway may send no reply while the one that it is compared with fails calls.
 	maxSilenceWithoutAlternative = 3 * time.Second
 )
 
 var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
+
+// Route is a class of calls that depend on the same nodes behind a gateway. A 503 says nothing about the calls of another Route: without
+// the metastore's quorum, every gateway refuses queries and accepts events.
+type Route int
+
+// The values of Route.
+const (
+	DefaultRoute Route = iota
+	IngestRoute
+)
 
 // Monitor moves calls away from a gateway that is frozen, down or unreachable, without waiting for their timeouts. It sends
 // nothing while gateways reply. It is safe for concurrent use.
@@ -41,8 +51,9 @@ type Monitor struct {
 type gatewayHealth struct {
 	url string
 	// The fields below are guarded by Monitor.mutex.
-	lastReplyTime, lastRefusalTime time.Time
-	isUnresponsive                 bool
+	lastReplyTime    time.Time
+	lastRefusalTimes [IngestRoute + 1]time.Time
+	isUnresponsive   bool
 	// hasFailedLastCall reports that the last attempt got a 5xx. /healthz does not show that.
 	hasFailedLastCall bool
 	// cancelCheck is nil unless a check is running.
@@ -63,30 +74,30 @@ func NewMonitor(urls []string, httpClient *http.Client) *Monitor {
 	return m
 }
 
-// ChooseFirstIndex returns index, unless its gateway is unresponsive or has sent a 503 within refusalPenalty. Then it returns a random one
+// ChooseFirstIndex returns index, unless its gateway is unresponsive or has sent a 503 on route within refusalPenalty. Then it returns a random one
 // of the other gateways for which neither holds, if any: the next in order would get twice the load of the rest. m may be nil.
-func (m *Monitor) ChooseFirstIndex(urls []string, index int) int {
-	if m == nil || m.isPreferred(m.gateways[urls[index]]) {
+func (m *Monitor) ChooseFirstIndex(urls []string, index int, route Route) int {
+	if m == nil || m.isPreferred(m.gateways[urls[index]], route) {
 		return index
 	}
 	m.startCheck(m.gateways[urls[index]])
 	for _, candidate := range rand.Perm(len(urls)) {
-		if m.isPreferred(m.gateways[urls[candidate]]) {
+		if m.isPreferred(m.gateways[urls[candidate]], route) {
 			return candidate
 		}
 	}
 	return index
 }
 
-func (m *Monitor) isPreferred(g *gatewayHealth) bool {
+func (m *Monitor) isPreferred(g *gatewayHealth, route Route) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return !g.isUnresponsive && time.Since(g.lastRefusalTime) >= refusalPenalty
+	return !g.isUnresponsive && time.Since(g.lastRefusalTimes[route]) >= refusalPenalty
 }
 
-// runAttempt calls send, which sends a request to url, unless that gateway is unresponsive. If isRepeatable is true, the
+// runAttempt calls send, which sends a request to url, unless that gateway is unresponsive. If apiCall is repeatable, the
 // context of send ends when the gateway becomes unresponsive. m may be nil.
-func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool, send func(context.Context) ([]byte, error)) ([]byte, error) {
+func (m *Monitor) runAttempt(ctx context.Context, url string, apiCall call, send func(context.Context) ([]byte, error)) ([]byte, error) {
 	if m == nil {
 		return send(ctx)
 	}
@@ -100,15 +111,17 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool,
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if isRepeatable {
+	if apiCall.isRepeatable() {
 		defer context.AfterFunc(responsive, func() { cancel(errUnresponsive) })()
 	}
 	defer time.AfterFunc(minSilence, func() { m.watchSlowAttempt(ctx, g) }).Stop()
 	body, err := send(ctx)
 	if err == nil || GetStatus(err) != 0 {
-		m.recordReply(g, GetStatus(err) == http.StatusServiceUnavailable)
+		m.recordReply(g)
 		m.mutex.Lock()
-		g.hasFailedLastCall = GetStatus(err) >= http.StatusInternalServerError
+		if g.hasFailedLastCall = GetStatus(err) >= http.StatusInternalServerError; GetStatus(err) == http.StatusServiceUnavailable {
+			g.lastRefusalTimes[apiCall.route] = time.Now()
+		}
 		m.mutex.Unlock()
 	} else if ctx.Err() == nil {
 		m.startCheck(g)
@@ -126,12 +139,10 @@ func (m *Monitor) watchSlowAttempt(ctx context.Context, g *gatewayHealth) {
 	}
 }
 
-func (m *Monitor) recordReply(g *gatewayHealth, isRefusal bool) {
+func (m *Monitor) recordReply(g *gatewayHealth) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if g.lastReplyTime = time.Now(); isRefusal {
-		g.lastRefusalTime = g.lastReplyTime
-	}
+	g.lastReplyTime = time.Now()
 	if g.cancelCheck != nil {
 		// The check can no longer mark g as unresponsive. If its probe was lost, it would block the next check for probeTimeout.
 		g.cancelCheck()
@@ -227,6 +238,6 @@ func (m *Monitor) probeGateway(ctx context.Context, g *gatewayHealth) bool {
 		return false
 	}
 	_ = reply.Body.Close()
-	m.recordReply(g, false)
+	m.recordReply(g)
 	return true
 }

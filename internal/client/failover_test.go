@@ -105,6 +105,27 @@ func TestCallsStartAtAnotherGatewayAfterARefusal(t *testing.T) {
 	})
 }
 
+func TestRefusedQueriesMoveNoIngest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ingestCounts := map[string]int{}
+		transport := handlerTransport(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/query" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				ingestCounts[r.URL.Host]++
+			}
+			_, _ = io.WriteString(w, `{"accepted":1}`)
+		})
+		c := New(Config{URLs: []string{"http://first.invalid", "http://second.invalid"}, HTTPClient: &http.Client{Transport: transport}, MaxAttempts: 1})
+		require.Error(t, c.CallJSON(t.Context(), http.MethodPost, "/v1/query", nil, nil))
+		for range 10 {
+			_, err := c.Ingest(t.Context(), IngestRequest{})
+			require.NoError(t, err)
+		}
+		require.Equal(t, map[string]int{"first.invalid": 5, "second.invalid": 5}, ingestCounts)
+	})
+}
+
 // contextTransport is a handlerTransport that fails a request whose context has ended.
 type contextTransport http.HandlerFunc
 

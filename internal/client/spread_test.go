@@ -13,7 +13,7 @@ func TestLoadOfAnUnresponsiveGatewayIsSpreadEvenly(t *testing.T) {
 	monitor.gateways["a"].isUnresponsive, monitor.gateways["a"].cancelCheck = true, func() {}
 	callCounts := make([]int, len(urls))
 	for index := range 30_000 {
-		callCounts[monitor.ChooseFirstIndex(urls, index%len(urls))]++
+		callCounts[monitor.ChooseFirstIndex(urls, index%len(urls), IngestRoute)]++
 	}
 	require.InDeltaSlice(t, []int{0, 15_000, 15_000}, callCounts, 1000)
 }

@@ -202,7 +202,7 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attem
 		resend.Go(func() { _ = sendOnce(resendIndex) })
 	}
 
-	gatewayIndex = r.monitor.ChooseFirstIndex(r.gatewayURLs, gatewayIndex)
+	gatewayIndex = r.monitor.ChooseFirstIndex(r.gatewayURLs, gatewayIndex, client.IngestRoute)
 	isPossiblyStored := isResent
 	for backoff := (retry.Backoff{}); ctx.Err() == nil; gatewayIndex++ {
 		err := sendOnce(gatewayIndex)
