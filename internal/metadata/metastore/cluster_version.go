@@ -159,7 +159,7 @@ func (c *connection) putClusterVersion(ctx context.Context, previous, next int, 
 	}, writes, reads)
 }
 
-// checkNodesSupport also counts a node that is down, which may be cut off and still run.
+// checkNodesSupport also counts a node that is down or stopped, which may be cut off and still run, or start again.
 func checkNodesSupport(records []*mvccpb.KeyValue, version int) error {
 	var outdated []string
 	for _, stored := range records {
@@ -167,7 +167,7 @@ func checkNodesSupport(records []*mvccpb.KeyValue, version int) error {
 		if err != nil {
 			return err
 		}
-		if !record.IsStopped && record.MaxClusterVersion < version {
+		if record.MaxClusterVersion < version {
 			outdated = append(outdated, fmt.Sprintf("%s (%s)", record.Name, record.Release))
 		}
 	}

@@ -50,6 +50,8 @@ func TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated(t *testing.T) {
 	require.ErrorContains(t, client.RaiseClusterVersion(ctx, next), "writer-0", "a node that is down counts")
 
 	require.NoError(t, client.MarkNodeStopped(ctx, writer))
+	require.ErrorContains(t, client.RaiseClusterVersion(ctx, next), "writer-0", "a stopped node counts")
+	require.NoError(t, client.RemoveNode(ctx, writer.Name))
 	require.True(t, apierror.HasCode(client.RaiseClusterVersion(ctx, next+1), "invalid_cluster_version"))
 	for range 2 {
 		require.NoError(t, client.RaiseClusterVersion(ctx, next))
