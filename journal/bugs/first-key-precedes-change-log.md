@@ -21,6 +21,6 @@
     `config/restore-gaps` has both. Writers store the events of any other, and the retention sweep recreates the tenant. In three runs with an acknowledged event, it was stored.
   - Those runs race with the gateway's poll of its peers, so the permanent tests are `TestEventsOfATenantThatARestoreMissedBringItBack` and `TestTenantOfARestoreGapCountsAsDeletedOnlyAfterItsRecovery`.
   - Refusing `finish-restore` while a gateway does not answer would miss the gateways that the file does not list.
-  - **Left:** if the tenant's ID is in use again, those events are still dropped.
+  - **Left:** if the tenant's ID is in use again, those events were still dropped, until [a later fix](reused-tenant-id-drops-events.md).
 - **Tests:** `TestTenantGetsNoKeyWhileNoRestoreWouldFindIt`, which had expected a key once two queue nodes knew the tenant. The tests of a restore
   now write the key of their unlogged tenant directly to the metastore, and keep every assertion.

@@ -48,12 +48,14 @@ type RestoreGaps struct {
 	Recovered []uint64 `json:"recovered"`
 }
 
-// IsTenantRecoverable reports whether only a lost store has had ref, and its ID is free. Its events must be kept.
+// IsTenantRecoverable reports whether only a lost store has had ref, and is not known to have deleted it. Its events must be kept, even
+// while another tenant has its ID.
 func (v *View) IsTenantRecoverable(ref tenant.Ref) bool {
-	isInGap := slices.ContainsFunc(v.RestoreGaps.Ranges, func(gap [2]uint64) bool { return gap[0] < ref.Incarnation && ref.Incarnation < gap[1] })
-	if !isInGap || slices.Contains(v.RestoreGaps.Recovered, ref.Incarnation) {
+	index := slices.IndexFunc(v.RestoreGaps.Ranges, func(gap [2]uint64) bool { return gap[0] < ref.Incarnation && ref.Incarnation < gap[1] })
+	if index < 0 || slices.Contains(v.RestoreGaps.Recovered, ref.Incarnation) {
 		return false
 	}
-	_, isTaken := v.GetTenant(ref.ID)
-	return !isTaken
+	// A later incarnation of the same gap shows that the lost store has deleted ref.
+	current, isTaken := v.GetTenant(ref.ID)
+	return !isTaken || current.Incarnation < ref.Incarnation || current.Incarnation >= v.RestoreGaps.Ranges[index][1]
 }
