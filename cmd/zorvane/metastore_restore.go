@@ -43,23 +43,38 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 	if err != nil {
 		return err
 	}
+	result, err := f.replayDatabase(ctx, store, path, copyDatabase)
+	if err == nil {
+		printReplayResult(result)
+	}
+	return err
+}
+
+// replayDatabase is createFile without output. After an error, path does not exist unless it did before.
+func (f restoreFileFlags) replayDatabase(ctx context.Context, store *objstore.Store, path string, copyDatabase func(*objstore.Store, io.Writer) error,
+) (result server.ReplayResult, err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return err
+		return result, err
 	}
 	if err := errors.Join(copyDatabase(store, file), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+		return result, errors.Join(err, os.Remove(path))
 	}
 	location := clusterview.LogLocation{
 		Endpoints: strings.Join(f.Objects.Endpoints, ","), Bucket: f.Objects.Bucket, Region: f.Objects.Region, CopyCount: f.Objects.Copies,
 	}
-	result, err := server.ReplayLog(ctx, path, location, backup.Replayer{Store: store, StopsAtGap: f.StopAtGap})
+	result, err = server.ReplayLog(ctx, path, location, backup.Replayer{Store: store, StopsAtGap: f.StopAtGap})
 	if errors.Is(err, backup.ErrLogGap) {
 		err = fmt.Errorf("%w; use a newer backup, or pass --stop-at-gap", err)
 	}
+	if err != nil {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return result, err
+}
+
+func printReplayResult(result server.ReplayResult) {
 	switch {
-	case err != nil:
-		return errors.Join(err, os.Remove(path))
 	case result.Base.IsPrepared:
 		fmt.Fprintln(os.Stderr, "the database was prepared for a restore before, so no change was applied to it")
 	case result.Base.HasLog():
@@ -67,7 +82,6 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 	default:
 		fmt.Fprintf(os.Stderr, "the database has no change log, so the file lacks every change after revision %d\n", result.Revision)
 	}
-	return nil
 }
 
 type metastoreRestoreCommand struct {
@@ -92,8 +106,20 @@ func (c *metastoreRestoreCommand) describeSource() string {
 	return source
 }
 
-func (c *metastoreRestoreCommand) copySource(ctx context.Context, store *objstore.Store, output io.Writer) error {
-	if c.Database != "" {
+// createSourceFile creates path from the database or the backup that the flags name.
+func (c *metastoreRestoreCommand) createSourceFile(ctx context.Context, path string) error {
+	if c.Database == "" && c.Backup == "" {
+		store, err := c.openObjectStore(c.Objects)
+		if err != nil {
+			return err
+		}
+		return c.createNewestFile(ctx, store, path)
+	}
+	return c.createFile(ctx, path, func(store *objstore.Store, output io.Writer) error {
+		if c.Backup != "" {
+			fmt.Fprintln(os.Stderr, "restoring backup", c.Backup)
+			return backup.Download(ctx, store, c.Backup, output)
+		}
 		database, err := os.Open(c.Database)
 		if err != nil {
 			return err
@@ -101,17 +127,36 @@ func (c *metastoreRestoreCommand) copySource(ctx context.Context, store *objstor
 		defer database.Close()
 		_, err = io.Copy(output, database)
 		return err
+	})
+}
+
+// createNewestFile creates path from the newest backup, unless the bucket is marked as another cluster's.
+func (c *metastoreRestoreCommand) createNewestFile(ctx context.Context, store *objstore.Store, path string) error {
+	names, err := backup.List(ctx, store)
+	if err != nil || len(names) == 0 {
+		return cmp.Or(err, fmt.Errorf("bucket %q at --object-endpoints has no backup", c.Objects.Bucket))
 	}
-	name := c.Backup
-	if name == "" {
-		names, err := backup.List(ctx, store)
-		if err != nil || len(names) == 0 {
-			return cmp.Or(err, fmt.Errorf("bucket %q at --object-endpoints has no backup", c.Objects.Bucket))
+	replayBackup := func(name, path string) (server.ReplayResult, error) {
+		return c.replayDatabase(ctx, store, path, func(store *objstore.Store, output io.Writer) error { return backup.Download(ctx, store, name, output) })
+	}
+	newest := slices.Max(names)
+	fmt.Fprintln(os.Stderr, "restoring backup", newest)
+	result, replayErr := replayBackup(newest, path)
+	if replayErr != nil && result.StorageID == "" {
+		return replayErr
+	}
+	err = backup.CheckNewestBackup(ctx, store, names, func(name string) string {
+		if name == newest {
+			return result.StorageID
 		}
-		name = slices.Max(names)
+		defer os.Remove(path + ".other")
+		other, _ := replayBackup(name, path+".other") // The restore of that backup reports its error.
+		return other.StorageID
+	})
+	if err = cmp.Or(err, replayErr); err == nil {
+		printReplayResult(result)
 	}
-	fmt.Fprintln(os.Stderr, "restoring backup", name)
-	return backup.Download(ctx, store, name, output)
+	return err
 }
 
 func (c *metastoreRestoreCommand) Run(ctx context.Context) error {
@@ -126,7 +171,7 @@ func (c *metastoreRestoreCommand) Run(ctx context.Context) error {
 	defer os.RemoveAll(directory)
 	restorer := server.Restorer{RPC: rpc.NewClient(credentials), Members: c.Members, Source: c.describeSource(), CreateFile: func(ctx context.Context) (string, error) {
 		path := filepath.Join(directory, "backup")
-		return path, c.createFile(ctx, path, func(store *objstore.Store, output io.Writer) error { return c.copySource(ctx, store, output) })
+		return path, c.createSourceFile(ctx, path)
 	}}
 	if err := restorer.RestoreMembers(ctx); err != nil {
 		return err

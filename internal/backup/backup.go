@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -27,29 +27,9 @@ import (
 
 const (
 	objectPrefix    = objstore.BackupPrefix
-	manifestSuffix  = "/manifest"
-	manifestVersion = 1
-	// manifestSize is fixed, by padding, so that a reader needs no request for the size.
-	manifestSize    = 256
-	defaultPartSize = 64 << 20
+	manifestSuffix  = backupformat.ManifestSuffix
+	defaultPartSize = backupformat.MaxPartSize
 )
-
-// manifest describes the snapshot of a complete backup.
-type manifest struct {
-	Version  int    `json:"version"`
-	Size     int64  `json:"size"`
-	PartSize int64  `json:"part_size"`
-	SHA256   string `json:"sha256"`
-}
-
-func (m manifest) encode() []byte {
-	text, _ := json.Marshal(m) // The fields are numbers and a string.
-	return fmt.Appendf(nil, "%-*s", manifestSize, text)
-}
-
-func formatPartName(name string, index int64) string {
-	return fmt.Sprintf("%s%s/part-%06d", objectPrefix, name, index)
-}
 
 // Create takes a backup and returns its name. The snapshot passes through a file in temporaryDirectory, so that a slow
 // upload does not hold a read transaction open on a member. With an error, a name is that of a backup that will never be complete.
@@ -76,13 +56,20 @@ func createWithPartSize(ctx context.Context, client recovery.Store, store *objst
 		return name, fmt.Errorf("take the snapshot of backup %s: %w", name, err)
 	}
 	size, err := file.Seek(0, io.SeekCurrent)
+	var parts []objstore.Object
 	for offset := int64(0); err == nil && offset < size; offset += partSize {
-		part := io.NewSectionReader(file, offset, min(partSize, size-offset))
-		_, err = store.PutFrom(ctx, formatPartName(name, offset/partSize), part, part.Size())
+		part, contents := objstore.Object{Name: backupformat.FormatPartName(name, offset/partSize)}, io.NewSectionReader(file, offset, min(partSize, size-offset))
+		part.Locations, err = store.PutFrom(ctx, part.Name, contents, contents.Size())
+		parts = append(parts, part)
 	}
 	if err == nil {
-		description := manifest{Version: manifestVersion, Size: size, PartSize: partSize, SHA256: hex.EncodeToString(hash.Sum(nil))}
-		_, err = store.Put(ctx, objectPrefix+name+manifestSuffix, description.encode())
+		description := backupformat.Manifest{Version: backupformat.Version, Size: size, PartSize: partSize, SHA256: hex.EncodeToString(hash.Sum(nil))}
+		_, err = store.Put(ctx, objectPrefix+name+manifestSuffix, description.Encode())
+	}
+	for _, part := range parts {
+		if err == nil { // A repair copies no part without the manifest, which has its checksum.
+			err = store.CheckCopiesExist(ctx, part.Name, part.Locations)
+		}
 	}
 	if err != nil {
 		return name, fmt.Errorf("upload backup %s: %w", name, err)
@@ -126,45 +113,11 @@ func List(ctx context.Context, store *objstore.Store) ([]string, error) {
 
 // Download writes the snapshot of a backup to output. After an error, discard the output.
 func Download(ctx context.Context, store *objstore.Store, name string, output io.Writer) error {
-	// Only the whole snapshot has a checksum, so a corrupt copy is found by leaving out each location in turn.
-	source, locations := store, store.Locations()
-	err := readSnapshot(ctx, source, name, io.Discard)
-	for index := 0; err != nil && len(locations) > 1 && index < len(locations); index++ {
-		if source = store.WithoutLocation(locations[index]); readSnapshot(ctx, source, name, io.Discard) == nil {
-			err = nil
-		}
+	source, _, err := backupformat.FindIntactSnapshot(ctx, store, name)
+	if err == nil {
+		_, err = backupformat.ReadSnapshot(ctx, source, name, output)
 	}
-	if err != nil {
-		return err
-	}
-	return readSnapshot(ctx, source, name, output)
-}
-
-func readSnapshot(ctx context.Context, store *objstore.Store, name string, output io.Writer) error {
-	text, err := store.ReadRange(ctx, objstore.Object{Name: objectPrefix + name + manifestSuffix}, 0, manifestSize)
-	if err != nil {
-		return fmt.Errorf("read the manifest of backup %s: %w", name, err)
-	}
-	var description manifest
-	if err := json.Unmarshal(text, &description); err != nil || description.Version != manifestVersion ||
-		description.PartSize <= 0 || description.PartSize > defaultPartSize {
-		return fmt.Errorf("backup %s has the invalid manifest %q: expected version %d", name, strings.TrimSpace(string(text)), manifestVersion)
-	}
-	hash := sha256.New()
-	buffer := make([]byte, description.PartSize)
-	for offset := int64(0); offset < description.Size; offset += description.PartSize {
-		part := buffer[:min(description.PartSize, description.Size-offset)]
-		if err := store.ReadInto(ctx, objstore.Object{Name: formatPartName(name, offset/description.PartSize)}, 0, part); err != nil {
-			return fmt.Errorf("read backup %s at offset %d: %w", name, offset, err)
-		}
-		if _, err := io.MultiWriter(output, hash).Write(part); err != nil {
-			return err
-		}
-	}
-	if actual := hex.EncodeToString(hash.Sum(nil)); actual != description.SHA256 {
-		return fmt.Errorf("backup %s is corrupt: its SHA-256 is %s, expected %s", name, actual, description.SHA256)
-	}
-	return nil
+	return err
 }
 
 // deleteObjects deletes the manifest first, so that a partly deleted backup is not listed.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -31,8 +32,8 @@ func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
 	require.Len(t, backups, 1)
 	require.Greater(t, backups[0].EndRevision, backups[0].StartRevision)
 
-	require.NoError(t, store.Delete(ctx, formatPartName(name, 0)))
-	_, err = store.Put(ctx, formatPartName(name, 0), make([]byte, partSize))
+	require.NoError(t, store.Delete(ctx, backupformat.FormatPartName(name, 0)))
+	_, err = store.Put(ctx, backupformat.FormatPartName(name, 0), make([]byte, partSize))
 	require.NoError(t, err)
 	require.ErrorContains(t, Download(ctx, store, name, io.Discard), "is corrupt")
 }
@@ -68,6 +69,6 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 
 func TestManifestFormat(t *testing.T) {
 	const golden = `{"version":1,"size":70,"part_size":64,"sha256":"00ff"}`
-	encoded := manifest{Version: manifestVersion, Size: 70, PartSize: 64, SHA256: "00ff"}.encode()
+	encoded := backupformat.Manifest{Version: backupformat.Version, Size: 70, PartSize: 64, SHA256: "00ff"}.Encode()
 	require.Equal(t, golden+strings.Repeat(" ", 256-len(golden)), string(encoded))
 }

@@ -56,24 +56,19 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 	return nil
 }
 
-// inspectPacks looks for entries whose objects the bucket lacks.
+// inspectPacks looks for entries, in the restored store and in its manifests, whose objects the bucket lacks.
 func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID string) error {
+	// The lost store deleted no object of these entries unless its log has continued, so one check serves both inspections.
+	if found.hasFoundEveryPack = found.hasCurrentEntries && f.hasFoundEveryPack; found.hasFoundEveryPack {
+		return nil
+	}
 	scan, err := f.Metastore.ScanEntries(ctx)
 	if err != nil {
 		return err
 	}
-	// The lost store deleted no object of these entries unless its log has continued, so one check serves both inspections.
-	if found.hasCurrentEntries && isMostlySealed(scan) && (f.hasReadEveryObject || f.canReadEveryObject(ctx, scan)) {
-		found.hasReadEveryObject = true
-		return nil
-	}
-	packs, err := listObjectNames(ctx, f.Store, packmeta.PackObjectPrefix)
+	isListed, err := listPacks(ctx, f.Store)
 	if err != nil {
 		return err
-	}
-	isListed := func(object string) bool {
-		_, exists := slices.BinarySearch(packs, object)
-		return exists
 	}
 	var manifests []packmeta.Entry
 	unlisted := map[string]packmeta.Entry{}
@@ -84,11 +79,9 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 			manifests = append(manifests, entry)
 		}
 	}
-	var incomplete []unsealedManifest
-	if !found.hasCurrentEntries { // Otherwise garbage collection has deleted no pack that a manifest of the store names.
-		if incomplete, err = f.findIncompleteManifests(ctx, found, manifests, isListed); err != nil {
-			return err
-		}
+	incomplete, err := f.findIncompleteManifests(ctx, found, manifests, isListed)
+	if err != nil {
+		return err
 	}
 	for _, unsealed := range incomplete {
 		for _, entry := range unsealed.entries {
@@ -99,6 +92,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	}
 	missing, err := findLostObjects(ctx, f.Store, packmeta.PackObjectPrefix, slices.Sorted(maps.Keys(unlisted)))
 	if len(missing) == 0 {
+		found.hasFoundEveryPack = len(found.problems) == 0
 		return err
 	}
 	isOwner := false

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -42,7 +43,8 @@ func CheckCopies(ctx context.Context, client recovery.Store, store *objstore.Sto
 		}
 		copies := listCopies(ctx, store, b, log.LogState)
 		if checkedName, checkErr = b.Name, copies.checkCounts(store.CopyCount()); checkErr == nil {
-			checkErr = cmp.Or(copies.checkZones(ctx, store), copies.compareContents(ctx, store), readSnapshot(ctx, store, b.Name, io.Discard))
+			_, readErr := backupformat.ReadSnapshot(ctx, store, b.Name, io.Discard)
+			checkErr = cmp.Or(copies.checkZones(ctx, store), copies.compareContents(ctx, store), readErr)
 		}
 		if checkErr == nil {
 			return nil
@@ -73,7 +75,7 @@ type copyListing struct {
 }
 
 func listCopies(ctx context.Context, store *objstore.Store, b recovery.Backup, log recovery.LogState) *copyListing {
-	l := &copyListing{backup: b, log: log, sizes: map[string]map[string]int64{}, snapshotNames: []string{objectPrefix + b.Name + manifestSuffix, formatPartName(b.Name, 0)}}
+	l := &copyListing{backup: b, log: log, sizes: map[string]map[string]int64{}, snapshotNames: []string{objectPrefix + b.Name + manifestSuffix, backupformat.FormatPartName(b.Name, 0)}}
 	addCopy := func(name, location string, size int64) {
 		if l.sizes[name] == nil {
 			l.sizes[name] = map[string]int64{}
@@ -101,7 +103,7 @@ func listCopies(ctx context.Context, store *objstore.Store, b recovery.Backup, l
 		}
 		for _, object := range objects {
 			if object.last > b.StartRevision {
-				addCopy(object.Name, location, object.size)
+				addCopy(object.Name, location, object.sizes[0])
 			}
 		}
 		l.logObjects, l.reachableCount = append(l.logObjects, objects...), l.reachableCount+1
@@ -111,6 +113,11 @@ func listCopies(ctx context.Context, store *objstore.Store, b recovery.Backup, l
 }
 
 func (l *copyListing) checkCounts(copyCount int) error {
+	for name, sizes := range l.sizes {
+		if distinct := slices.Compact(slices.Sorted(maps.Values(sizes))); len(distinct) > 1 {
+			return fmt.Errorf("the copies of object %s have the sizes %v: expected one size", name, distinct)
+		}
+	}
 	for _, name := range l.snapshotNames {
 		if count := len(l.sizes[name]); count < copyCount {
 			return fmt.Errorf("object %s has %d copies: expected %d", name, count, copyCount)

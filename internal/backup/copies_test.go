@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
@@ -35,7 +36,7 @@ func TestCheckCopiesFindsLostAndCorruptCopies(t *testing.T) {
 	l.putTenant("acme")
 	require.NoError(t, l.flush(ctx))
 	logObjects := l.listObjects()
-	for _, object := range []string{formatPartName(l.getOnlyBackupName(), 0), logObjects[len(logObjects)-1].Name} {
+	for _, object := range []string{backupformat.FormatPartName(l.getOnlyBackupName(), 0), logObjects[len(logObjects)-1].Name} {
 		require.NoError(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store))
 		l.findBackend(object).FlipBit(object, 10)
 		require.ErrorIs(t, CheckCopies(ctx, l.Metastore.Recovery, l.Store), errLostCopies, object)

@@ -59,8 +59,8 @@ type Finisher struct {
 	// Sleep is retry.Sleep.
 	Sleep func(context.Context, time.Duration) bool
 
-	// hasReadEveryObject is that of the previous inspection of this call.
-	hasReadEveryObject bool
+	// hasFoundEveryPack is that of the previous inspection of this call.
+	hasFoundEveryPack bool
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has problems and
@@ -154,7 +154,7 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 		if err != nil {
 			return nil, err
 		}
-		f.hasReadEveryObject = found.hasReadEveryObject
+		f.hasFoundEveryPack = found.hasFoundEveryPack
 		return found, found.checkProblems(isLossAccepted)
 	}
 	found, err := inspect()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
@@ -59,7 +60,7 @@ func TestFullStoreKeepsTheLastReadableBackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	l.BackupCount = 3
 	older, newest := l.getOnlyBackupName(), l.createManualBackup()
-	require.NoError(t, l.Store.Delete(ctx, formatPartName(newest, 0)))
+	require.NoError(t, l.Store.Delete(ctx, backupformat.FormatPartName(newest, 0)))
 	pruneOlder := func() error {
 		log, err := l.Metastore.Recovery.ReadLogStatus(ctx)
 		require.NoError(t, err)

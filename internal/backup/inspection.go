@@ -31,8 +31,8 @@ type inspection struct {
 	unknownReplicas []queue.Replica
 	// replicasByNode has the inventory of each queue node that answered.
 	replicasByNode map[string][]queue.Replica
-	// hasReadEveryObject is true if the object of each entry was read, instead of a listing.
-	hasReadEveryObject bool
+	// hasFoundEveryPack is true if the bucket has the object of each entry, sealed or not.
+	hasFoundEveryPack bool
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
 	deletedPacks []packmeta.ReplacedObject
 	// incompleteManifests name some of deletedPacks, and collectedManifests are among those.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/metadata/backupformat"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -17,10 +18,12 @@ import (
 // because a controller may be deposed between an upload and its record of it.
 type logObject struct {
 	objstore.Object
-	first, last, size int64
+	first, last int64
+	// sizes is parallel to Locations. A copy may be truncated.
+	sizes []int64
 }
 
-func formatLogPrefix(logID string) string { return objectPrefix + "log-" + logID + "/" }
+func formatLogPrefix(logID string) string { return backupformat.LogPrefix + logID + "/" }
 
 // formatLogObjectName inverts the first revision, so that a listing starts with the newest object.
 func formatLogObjectName(logID string, first, last int64) string {
@@ -43,7 +46,7 @@ var errEndOfListing = errors.New("end of the requested objects")
 func listLogAt(ctx context.Context, store *objstore.Store, location, logID string, minFirst int64) (objects []logObject, err error) {
 	prefix := formatLogPrefix(logID)
 	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
-		object := logObject{Object: objstore.Object{Name: info.Name, Locations: []string{location}}, size: info.Size}
+		object := logObject{Object: objstore.Object{Name: info.Name, Locations: []string{location}}, sizes: []int64{info.Size}}
 		if err := object.parseRevisions(prefix); err != nil {
 			return err
 		}
@@ -75,6 +78,7 @@ func mergeLogCopies(copies []logObject) []logObject {
 	byName := map[string]logObject{}
 	for _, object := range copies {
 		object.Locations = append(object.Locations, byName[object.Name].Locations...)
+		object.sizes = append(object.sizes, byName[object.Name].sizes...)
 		byName[object.Name] = object
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b logObject) int { return cmp.Compare(a.first, b.first) })
@@ -82,8 +86,8 @@ func mergeLogCopies(copies []logObject) []logObject {
 
 // readChanges returns the changes of the first intact copy.
 func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (changes []recovery.Change, err error) {
-	encoded := make([]byte, o.size)
-	for _, location := range o.Locations {
+	for index, location := range o.Locations {
+		encoded := make([]byte, o.sizes[index])
 		if err = store.ReadCopyInto(ctx, location, o.Name, 0, encoded); err == nil {
 			if changes, err = recovery.DecodeChanges(encoded); err == nil {
 				return changes, nil

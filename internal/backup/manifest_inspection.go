@@ -9,41 +9,9 @@ import (
 
 	sealed "github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
-	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-const (
-	manifestReadConcurrency = 64
-	// probeConcurrency reads the 170,000 entries of 400 days at full size in 20 s, at 30 ms a request.
-	probeConcurrency = 256
-)
-
-// isMostlySealed reports whether the manifests of scan have more entries than scan itself. A listing of the bucket then takes time
-// in proportion to the whole history, and a request for each entry does not.
-func isMostlySealed(scan *packmeta.EntryUpdate) bool {
-	balance := 0
-	for entry := range scan.ScannedEntries {
-		if balance--; entry.Tier == packmeta.TierManifest {
-			balance += entry.Manifest.PackCount
-		}
-	}
-	return balance > 0
-}
-
-// canReadEveryObject reads one byte of the object of each entry of scan, until one fails.
-func (f Finisher) canReadEveryObject(ctx context.Context, scan *packmeta.EntryUpdate) bool {
-	group, readContext := errgroup.WithContext(ctx)
-	group.SetLimit(probeConcurrency)
-	for entry := range scan.ScannedEntries {
-		if readContext.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			return f.Store.ReadInto(readContext, objstore.Object{Name: entry.Object, Locations: entry.Locations}, 0, make([]byte, 1))
-		})
-	}
-	return group.Wait() == nil && ctx.Err() == nil
-}
+const manifestReadConcurrency = 64
 
 // unsealedManifest is a manifest and its entries.
 type unsealedManifest struct {

@@ -8,14 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	sealed "github.com/zorvane/zorvane/internal/metadata/manifest"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
-	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -107,35 +105,4 @@ func testRestoreOfAnOldFile(t *testing.T, isLeaseReused bool) {
 		}
 	}
 	require.Equal(t, slices.Sorted(slices.Values([]string{first.Object, shared.Object, besideExpired.Object, intact.Object})), objects)
-}
-
-func TestLosslessRestoreOfSealedHistoryListsPacksOnlyIfOneIsMissing(t *testing.T) {
-	t.Parallel()
-	client, records, _ := startRestoredStore(t, clusterview.PartitionActive)
-	ctx, finisher := t.Context(), newTestFinisher(client, records)
-	store, backends := objstoretest.NewStore(2)
-	finisher.Store = store
-	var entries []packmeta.Entry
-	for range 2 {
-		pack := &packmeta.Pack{Object: packmeta.NewObjectName(int64(1)), Tier: packmeta.TierFinal, Size: 1, Segments: []packmeta.Segment{{Size: 1}}}
-		entries = append(entries, packmeta.NewEntry(pack, 1))
-	}
-	lease, err := client.NewUploadLeases(ctx).Acquire(ctx)
-	require.NoError(t, err)
-	output, data, err := sealed.Encode(lease.NewObjectName(), entries)
-	require.NoError(t, err)
-	leadership, err := client.Campaign(ctx, "catalog-0")
-	require.NoError(t, err)
-	_, err = leadership.SwapEntries(ctx, &packmeta.Swap{Add: []*packmeta.Pack{output.Pack}})
-	require.NoError(t, err)
-	_, err = finisher.FinishRestore(ctx, false)
-	require.ErrorContains(t, err, "the bucket lacks 1 packs")
-
-	_, err = store.Put(ctx, output.Object, data)
-	require.NoError(t, err)
-	listingCount := backends[0].CountListings(packmeta.PackObjectPrefix)
-	report, err := finisher.FinishRestore(ctx, false)
-	require.NoError(t, err)
-	require.True(t, report.IsLossless)
-	require.Equal(t, listingCount, backends[0].CountListings(packmeta.PackObjectPrefix))
 }

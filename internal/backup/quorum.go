@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -74,12 +75,21 @@ func findLostObjects(ctx context.Context, store *objstore.Store, prefix string, 
 	if len(names) == 0 {
 		return nil, nil
 	}
-	listed, err := listEveryLocation(store, func(location string) ([]string, error) { return store.ListNames(ctx, location, prefix) })
+	names = slices.Sorted(slices.Values(names))
+	listed, err := listEveryLocation(store, func(location string) (listed []string, err error) {
+		err = store.List(ctx, location, prefix, func(info objstore.Info) error {
+			if _, isRequested := slices.BinarySearch(names, info.Name); isRequested {
+				listed = append(listed, info.Name)
+			}
+			return nil
+		})
+		return listed, err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("look for %d objects that no other endpoint has, such as %s; %w", len(names), slices.Min(names), err)
+		return nil, fmt.Errorf("look for %d objects that no other endpoint has, such as %s; %w", len(names), names[0], err)
 	}
 	slices.Sort(listed)
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	return slices.DeleteFunc(names, func(name string) bool {
 		_, exists := slices.BinarySearch(listed, name)
 		return exists
 	}), nil
@@ -92,16 +102,26 @@ func newQuorumError(store *objstore.Store, failures []error) error {
 
 // listObjectNames returns the sorted names that have prefix.
 func listObjectNames(ctx context.Context, store *objstore.Store, prefix string) ([]string, error) {
-	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) (names []string, err error) {
-		if prefix != packmeta.PackObjectPrefix {
-			return store.ListNames(ctx, location, prefix)
-		}
-		err = store.ListInParallel(ctx, location, prefix, 0, func(info objstore.Info) error {
-			names = append(names, info.Name)
-			return nil
-		})
-		return names, err
+	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) ([]string, error) {
+		return store.ListNames(ctx, location, prefix)
 	})
 	slices.Sort(names)
 	return slices.Compact(names), err
+}
+
+// listPacks returns the set of the bucket's packs. It keeps 8 bytes of each copy, since a bucket can have 25 million.
+func listPacks(ctx context.Context, store *objstore.Store) (isListed func(object string) bool, err error) {
+	seed := maphash.MakeSeed()
+	hashes, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) (hashes []uint64, err error) {
+		err = store.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
+			hashes = append(hashes, maphash.String(seed, info.Name))
+			return nil
+		})
+		return hashes, err
+	})
+	slices.Sort(hashes)
+	return func(object string) bool {
+		_, isFound := slices.BinarySearch(hashes, maphash.String(seed, object))
+		return isFound
+	}, err
 }

@@ -97,7 +97,7 @@ func (r Replayer) readHistory(ctx context.Context, base recovery.DatabaseState, 
 // findLastReadableRevision returns the last revision at which the bucket has every pack that was added since base, and the error at which
 // the log ends. Garbage collection keeps the packs of a backup, but not those of the revisions after it.
 func (r Replayer) findLastReadableRevision(ctx context.Context, base recovery.DatabaseState) (int64, error) {
-	packs, err := listObjectNames(ctx, r.Store, packmeta.PackObjectPrefix)
+	isListed, err := listPacks(ctx, r.Store)
 	if err != nil {
 		return 0, err
 	}
@@ -105,7 +105,7 @@ func (r Replayer) findLastReadableRevision(ctx context.Context, base recovery.Da
 	err = r.readHistory(ctx, base, func(revision int64, changes []recovery.Change) error {
 		for _, change := range changes {
 			object, isEntry := change.GetEntryObject()
-			if _, exists := slices.BinarySearch(packs, object); isEntry && !exists && !change.IsDeleted {
+			if isEntry && !isListed(object) && !change.IsDeleted {
 				missing[object] = true
 			} else if isEntry {
 				delete(missing, object)

@@ -67,6 +67,8 @@ type inventory struct {
 	nameHashes []uint64
 	// unrecorded lists the objects that had no entry, or one newer than the snapshot, when they were listed.
 	unrecorded []string
+	// unrecordedSizes is parallel to unrecorded in a listing of packs.
+	unrecordedSizes []int64
 	// deleted lists objects that a bucket with versioning keeps behind a delete marker.
 	deleted []string
 	// startMarkers is listed first, so the other fields describe the disk of the process that created those markers, or of a later one.
@@ -156,7 +158,7 @@ func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, refer
 	err := r.Objects.ListInParallel(ctx, listing.location, packmeta.PackObjectPrefix, min(r.repairDelay, maxResumeTimeout), func(info objstore.Info) error {
 		entry, hasEntry := references.GetEntry(info.Name)
 		if !hasEntry || entry.Revision > references.GetSnapshot() {
-			listing.unrecorded = append(listing.unrecorded, info.Name)
+			listing.unrecorded, listing.unrecordedSizes = append(listing.unrecorded, info.Name), append(listing.unrecordedSizes, info.Size)
 		}
 		if !hasEntry || entry.Size == info.Size { // A truncated copy counts as lost.
 			listing.nameHashes = append(listing.nameHashes, maphash.String(inventorySeed, info.Name))

@@ -2,8 +2,6 @@ package maintenance
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/controller/swap"
-	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -143,84 +140,4 @@ func countListedCopies(inventories []*inventory, object string) (count int) {
 		}
 	}
 	return count
-}
-
-// repairUnrecorded restores the copy count and the second zone of the objects that have no entry in the inventory's snapshot: the metastore's
-// backups and change log, the replaced packs that are still kept, the objects of the bulk path, and the packs that were
-// uploaded before a disk was lost and are committed after it.
-func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*inventory, unreachable []string) error {
-	// As in FindOrphans, the leases are read before the entries.
-	leases, err := r.Store.ListUploadLeases(ctx)
-	if err != nil {
-		return err
-	}
-	references, err := r.References.LoadReferences(ctx)
-	if err != nil {
-		return err
-	}
-	replacedObjects, err := findReplacedObjects(ctx, r.Store)
-	if err != nil {
-		return err
-	}
-	locations, payloadSizes := map[string][]string{}, map[string]int64{}
-	for _, listing := range inventories {
-		names, err := r.Objects.ListNames(ctx, listing.location, objstore.BackupPrefix)
-		if err != nil {
-			return err
-		}
-		err = r.Objects.List(ctx, listing.location, objstore.PayloadPrefix, func(info objstore.Info) error {
-			names, payloadSizes[info.Name] = append(names, info.Name), max(payloadSizes[info.Name], info.Size)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for _, name := range listing.unrecorded {
-			lease, err := packmeta.ParseObjectLease(name)
-			_, isReplaced := replacedObjects[name]
-			if _, hasEntry := references.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
-				names = append(names, name)
-			}
-		}
-		for _, name := range names {
-			locations[name] = append(locations[name], listing.location)
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(repairConcurrency)
-	for name, present := range locations {
-		if len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
-			continue
-		}
-		group.Go(func() error {
-			var checksums []objstore.RangeChecksum
-			object, replaced := objstore.Object{Name: name, Locations: present}, replacedObjects[name]
-			if replaced.Size > 0 {
-				checksums = replaced.ListChecksums()
-			} else if entry, exists := references.GetEntry(name); exists {
-				checksums = entry.ListChecksums()
-			}
-			checksum, hasPayloadChecksum := payload.ParseChecksum(name)
-			if hasPayloadChecksum {
-				checksums = []objstore.RangeChecksum{{Size: payloadSizes[name], Checksum: checksum}}
-			}
-			_, err := r.Objects.Repair(ctx, object, checksums, unreachable...)
-			if err != nil && len(unreachable) == 0 && isSubset(replaced.Locations, r.Objects.Locations()) &&
-				(replaced.Size > 0 || hasPayloadChecksum && r.isEveryCopyCorrupt(ctx, object, checksums[0])) {
-				// No unlisted copy can be intact. The corruption may spare the files that a backup needs, or other requests of a payload.
-				_, err = r.Objects.Repair(ctx, object, nil)
-			}
-			if err != nil && !errors.Is(err, objstore.ErrNotFound) { // It may have been deleted since the listing.
-				return fmt.Errorf("copy an object that has no entry: %w", err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-// isEveryCopyCorrupt reports whether each copy of object was read, and fails checksum, which covers the whole object.
-func (r *Reconciler) isEveryCopyCorrupt(ctx context.Context, object objstore.Object, checksum objstore.RangeChecksum) bool {
-	corrupt, err := r.Objects.Scrub(ctx, object, checksum.Size, []objstore.RangeChecksum{checksum})
-	return errors.Is(err, objstore.ErrNoIntactCopy) && len(corrupt) == len(object.Locations)
 }

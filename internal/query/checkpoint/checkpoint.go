@@ -2,6 +2,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -102,15 +103,15 @@ func listLocation(ctx context.Context, store *objstore.Store, location, prefix s
 	return objects, err
 }
 
-// groupByTenant joins the copies of each object.
+// groupByTenant joins the largest copies of each object. Any other is truncated.
 func groupByTenant(copies []Object) map[tenant.Ref][]Object {
-	slices.SortFunc(copies, func(a, b Object) int { return strings.Compare(b.Name, a.Name) })
+	slices.SortFunc(copies, func(a, b Object) int { return cmp.Or(strings.Compare(b.Name, a.Name), cmp.Compare(b.Size, a.Size)) })
 	groups := map[tenant.Ref][]Object{}
 	for _, object := range copies {
-		if group := groups[object.Owner]; len(group) > 0 && group[len(group)-1].Name == object.Name {
-			group[len(group)-1].Locations = append(group[len(group)-1].Locations, object.Locations...)
-		} else {
+		if group := groups[object.Owner]; len(group) == 0 || group[len(group)-1].Name != object.Name {
 			groups[object.Owner] = append(group, object)
+		} else if last := &group[len(group)-1]; last.Size == object.Size {
+			last.Locations = append(last.Locations, object.Locations...)
 		}
 	}
 	return groups

@@ -60,16 +60,16 @@ func (s *Store) put(ctx context.Context, name string, body io.ReaderAt, size int
 		return nil, fmt.Errorf("put object %s: --object-endpoints differs from the catalogs': %w", name, err)
 	}
 	if len(locations) > 1 && time.Since(startTime) >= SlowPutDuration {
-		if err := s.checkCopiesExist(ctx, name, locations); err != nil {
+		if err := s.CheckCopiesExist(ctx, name, locations); err != nil {
 			return nil, err
 		}
 	}
 	return locations, nil
 }
 
-// checkCopiesExist fails if a location has lost its copy while another was being uploaded. The listing that follows a store's
+// CheckCopiesExist fails if a location has lost its copy while another was being uploaded. The listing that follows a store's
 // restart finds no copy of such an object, and so does not repair it. A store that does not answer has that listing still ahead.
-func (s *Store) checkCopiesExist(ctx context.Context, name string, locations []string) error {
+func (s *Store) CheckCopiesExist(ctx context.Context, name string, locations []string) error {
 	ctx, cancel := context.WithTimeout(ctx, copyCheckTimeout)
 	defer cancel()
 	var group errgroup.Group

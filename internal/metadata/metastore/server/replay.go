@@ -31,6 +31,8 @@ type ReplayResult struct {
 	// Base is the file's state before, and Revision the last revision that was applied.
 	Base     recovery.DatabaseState
 	Revision int64
+	// StorageID is that of the cluster. It may be set even if the replay has failed.
+	StorageID string
 }
 
 // ReplayLog applies the change log to the snapshot or member's database at path, and leaves a snapshot there. Every change
@@ -57,7 +59,7 @@ func (d offlineDatabase) replayLog(ctx context.Context, location clusterview.Log
 		result.Base, err = recovery.ReadDatabaseState(store, baseRevision)
 		return err
 	})
-	if err == nil && result.Base.HasLog() {
+	if result.StorageID = result.Base.StorageID; err == nil && result.Base.HasLog() {
 		if err = log.VisitOverlap(ctx, result.Base, func(change recovery.Change) error { return d.checkChange(ctx, change) }); err == nil {
 			isWhole, err = log.ReplayChanges(ctx, result.Base, d.applyRevision)
 		}
@@ -66,14 +68,13 @@ func (d offlineDatabase) replayLog(ctx context.Context, location clusterview.Log
 		return result, err
 	}
 	result.Revision = d.store.Rev()
-	var storageID string // The log may have created it.
 	if err := d.update(func(store recovery.OfflineStore) (err error) {
-		storageID, err = recovery.ReadOfflineStorageID(store)
+		result.StorageID, err = recovery.ReadOfflineStorageID(store) // The log may have created it.
 		return err
 	}); err != nil {
 		return result, err
 	}
-	restoreGeneration, err := log.FindLastRestoreGeneration(ctx, storageID)
+	restoreGeneration, err := log.FindLastRestoreGeneration(ctx, result.StorageID)
 	if err != nil {
 		return result, err
 	}

@@ -124,6 +124,15 @@ func (b *Backend) FlipBit(name string, offset int64) {
 	}
 }
 
+// Truncate cuts an object to half of its size, if the object exists.
+func (b *Backend) Truncate(name string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if data, exists := b.objects[name]; exists {
+		b.objects[name] = data[:len(data)/2]
+	}
+}
+
 // serve runs the hook, then handle with the mutex held.
 func (b *Backend) serve(ctx context.Context, operation Operation, name string, handle func() error) error {
 	b.mutex.Lock()
