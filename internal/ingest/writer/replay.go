@@ -70,7 +70,7 @@ func (w *writer) claimBatch(ctx context.Context, request *payload.RecordBatch) (
 // claimQuarantined takes records through the claims and lookups of a cycle, and returns those that are not dropped. It uses only
 // isLate and IsExclusive of scope.
 func (w *writer) claimQuarantined(ctx context.Context, scope claimScope, records []record) ([]record, error) {
-	scope.timeout, scope.duplicates = maxLookupDuration, duplicateCounts{}
+	scope.IsReplay, scope.timeout, scope.duplicates = true, maxLookupDuration, duplicateCounts{}
 	winners, err := w.selectWinners(ctx, &scope, records)
 	if err == nil {
 		winners, err = w.dropStoredCopies(ctx, &scope, winners)

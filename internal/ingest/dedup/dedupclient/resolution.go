@@ -21,7 +21,8 @@ type Verdict uint8
 const (
 	VerdictWon Verdict = iota
 	VerdictLost
-	// VerdictUnknown defers the copy. The winner is in an unavailable partition, or no catalog has said what became of it.
+	// VerdictUnknown defers the copy. The winner is in an unavailable partition, is not committed during a replay, or no catalog has said what
+	// became of it.
 	VerdictUnknown
 	// VerdictPointerUncommitted defers the copy, unless it is the same payload.
 	VerdictPointerUncommitted
@@ -32,12 +33,15 @@ const (
 // IsDeferred reports whether the copy must be neither dropped nor stored until it has claimed again.
 func (v Verdict) IsDeferred() bool { return v >= VerdictUnknown }
 
-// Scope is the situation of the copies that claim. The zero value is that of committed records, which a replay claims again.
+// Scope is the situation of the copies that claim.
 type Scope struct {
 	// OwnerEpochs has the epoch in which each partition with uncommitted copies is read.
 	OwnerEpochs map[uint32]uint64
 	// HasRecord, unless it is nil, reports whether the caller holds the intact record of a pointer, and commits it no later than the copies.
 	HasRecord func(Location) bool
+	// IsReplay is set if the copies are quarantined. Waits for ingest take their removal for the commit of their events, so none is dropped
+	// for an uncommitted winner.
+	IsReplay bool
 	// IsExclusive is set in the one replay of a tenant that may take the place of an unreadable pointer.
 	IsExclusive bool
 }
@@ -80,7 +84,7 @@ type resolution struct {
 	retries       []claimRetry
 	// partitions is the argument of stepReadRanges and stepListUnreadable.
 	partitions []uint32
-	// foreignOffsets has the last winning offset in each partition that has none of the copies. [PrepareClaims] has checked the others.
+	// foreignOffsets has the last winning offset in each partition that has no uncommitted copy. [PrepareClaims] has checked the others.
 	foreignOffsets  map[uint32]uint64
 	uncheckedRanges []metastore.ClaimedRange
 	// pointerIndexes are the claims that have lost to a pointer, and are not decided yet.
@@ -149,11 +153,11 @@ func (r *resolution) checkOwnerEpochs() error {
 func (r *resolution) selectPartitions() {
 	r.foreignOffsets = map[uint32]uint64{}
 	for index, winner := range r.Winners {
-		if winner.Partition != r.claims[index].Location.Partition {
+		if winner.Partition != r.claims[index].Location.Partition || r.scope.IsReplay && r.Verdicts[index] == VerdictLost {
 			r.foreignOffsets[winner.Partition] = max(r.foreignOffsets[winner.Partition], winner.Offset)
 		}
 	}
-	for index := 0; len(r.foreignOffsets) > 0 && index < len(r.claims); index++ {
+	for index := 0; !r.scope.IsReplay && len(r.foreignOffsets) > 0 && index < len(r.claims); index++ {
 		delete(r.foreignOffsets, r.claims[index].Location.Partition)
 	}
 	r.requestPartitions(stepReadRanges, slices.Collect(maps.Keys(r.foreignOffsets)))
@@ -179,9 +183,17 @@ func (r *resolution) applyRanges(ranges []metastore.ClaimedRange) {
 			r.uncheckedRanges = append(r.uncheckedRanges, claimed)
 		}
 	}
+	isUncommitted := func(winner Location) bool {
+		committedOffset, exists := committedOffsets[winner.Partition]
+		return exists && winner.Offset >= committedOffset
+	}
+	for index := 0; r.scope.IsReplay && index < len(r.Winners); index++ {
+		if r.Verdicts[index] == VerdictLost && isUncommitted(r.Winners[index]) {
+			r.Verdicts[index] = VerdictUnknown
+		}
+	}
 	r.pointerIndexes = slices.DeleteFunc(r.pointerIndexes, func(index int) bool {
-		committedOffset, exists := committedOffsets[r.Winners[index].Partition]
-		if exists && r.Winners[index].Offset >= committedOffset {
+		if isUncommitted(r.Winners[index]) {
 			r.Verdicts[index] = VerdictPointerUncommitted
 		}
 		return r.Verdicts[index] == VerdictPointerUncommitted
