@@ -1739,7 +1739,7 @@ components:
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
         deletion_snapshot: {type: integer, format: int64, description: The snapshot of the last deletion of events. No query reads an earlier one.}
         max_deleted_time: {type: integer, format: int64, description: The latest _time that a deletion has covered. In Unix nanoseconds.}
-        last_deletion_time: {type: integer, format: int64, description: The time of the last deletion of events. In Unix nanoseconds.}
+        last_deletion_time: {type: integer, format: int64, description: "The time of the last deletion of events, or the latest _time of a quarantined request that has lost events to one. In Unix nanoseconds."}
         suspended: {type: boolean}
         limits: {$ref: "#/components/schemas/Limits"}
         table_retentions: {type: object, additionalProperties: true, description: The replaced_retention and earlier_retention of each table that has its own retention.}

@@ -17,7 +17,7 @@ const (
 	DeduplicationNone Deduplication = "none"
 	// DeduplicationRequest means that an equal request is recognized, but not every event in a regrouped one.
 	DeduplicationRequest Deduplication = "request"
-	// DeduplicationEvents means that every event has a key.
+	// DeduplicationEvents means that every event has a key that does not depend on the other events of its request.
 	DeduplicationEvents Deduplication = "events"
 )
 

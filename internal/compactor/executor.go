@@ -57,7 +57,7 @@ type Executor struct {
 	memorySize int64
 	// decodeMemory bounds the decoded rows of the running merges. It is separate from memory, which their jobs already hold.
 	decodeMemory *semaphore.Weighted
-	// fingerprintMemory bounds the fingerprints of the rows that the running merges erase. A merge acquires it before decodeMemory.
+	// fingerprintMemory bounds the request IDs of the running merges, and the fingerprints of the rows that they erase. A merge acquires it before decodeMemory.
 	fingerprintMemory *semaphore.Weighted
 	// mergeSlots shares the cores among the tenants of the running jobs.
 	mergeSlots      *rampingScheduler

@@ -108,11 +108,14 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	defer recoverAsError(&err)
 	descriptions := make([]compactorclient.Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
-	erasedRowCount := int64(0)
+	var erasedRowCount, storedIDSize int64
 	for _, input := range inputs {
 		erasedRowCount += input.erasedRowCount
+		if footer, err := segment.ParseFooter(input.data, input.Size); err == nil { // AddInput reports an error.
+			storedIDSize += footer.EstimateRequestIDMemory()
+		}
 	}
-	if fingerprintSize := min(erasedRowCount*segment.MemoryPerErasedRow, e.memorySize); fingerprintSize > 0 {
+	if fingerprintSize := min(storedIDSize+erasedRowCount*segment.MemoryPerErasedRow, e.memorySize); fingerprintSize > 0 {
 		if err := e.fingerprintMemory.Acquire(ctx, fingerprintSize); err != nil {
 			return nil, err
 		}

@@ -26,7 +26,9 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -98,11 +100,13 @@ type Task func(ctx context.Context, leadership *metastore.Leadership) error
 type Controller struct {
 	Config
 	Dependencies
-	Logger    *slog.Logger
-	name      string
-	rpc       *rpc.Client
-	metrics   *metrics
-	stopwatch *clustertime.Stopwatch
+	Logger *slog.Logger
+	name   string
+	rpc    *rpc.Client
+	// wrappingKeys has a key for each cluster secret of the node.
+	wrappingKeys [][]byte
+	metrics      *metrics
+	stopwatch    *clustertime.Stopwatch
 	// current is nil unless this node is the controller.
 	current atomic.Pointer[term]
 }
@@ -113,6 +117,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	c := &Controller{
 		Config: config, Dependencies: dependencies, Logger: n.Logger,
 		name: n.Name, rpc: n.RPC, metrics: newMetrics(n.Metrics), stopwatch: clustertime.NewStopwatch(),
+		wrappingKeys: n.Credentials.DeriveKeys(clusterview.RedactionKeyPurpose),
 	}
 	catalogclient.CreditDowntime.Handle(n.Mux, c.serveDowntimeCredit)
 	catalogclient.ForceCompaction.Handle(n.Mux, c.serveForcedCompaction)
@@ -154,8 +159,20 @@ func (c *Controller) Run(ctx context.Context, tasks ...Task) {
 				}
 			})
 		}
+		group.Go(func() { c.wrapRedactionKey(ctx, leadership) })
 		t.run()
 		group.Wait()
 		return ctx.Err()
 	})
+}
+
+// wrapRedactionKey retries until it succeeds or ctx ends. Each step of a rotation of secrets restarts the controller, and so calls it.
+func (c *Controller) wrapRedactionKey(ctx context.Context, leadership *metastore.Leadership) {
+	for backoff := (retry.Backoff{}); ; {
+		err := leadership.WrapRedactionKey(ctx, clock.Now(), c.wrappingKeys...)
+		if err == nil || !backoff.Wait(ctx) {
+			return
+		}
+		c.Logger.Warn("retrying", "step", "wrap the redaction key", "error", err)
+	}
 }

@@ -112,7 +112,8 @@ func TestReplyAndUsageSayWhichRetriesAreStoredOnce(t *testing.T) {
 		{"/v1/ingest/logs", `{"id":2}` + wholeSecond, api.DeduplicationNone},
 		{"/loki/api/v1/push", formatLokiPush("a0 b0 c0"), api.DeduplicationNone},
 		{"/loki/api/v1/push", formatLokiPush("a1 b2"), api.DeduplicationRequest},
-		{"/loki/api/v1/push", formatLokiPush("a1 b2 c3"), api.DeduplicationEvents},
+		{"/loki/api/v1/push", formatLokiPush("a1 b2 c3"), api.DeduplicationRequest}, // Its content keys include the three earliest lines.
+		{"/loki/api/v1/push", `{"streams":[{"stream":{"a":"x"},"values":[["1799380800000000000","a",{"log.record.uid":"1"}]]}]}`, api.DeduplicationEvents},
 		{"/v1/logs", formatOTLPLogs(`{"timeUnixNano":"1799380805000000000"}`), api.DeduplicationNone},
 		{"/v1/logs", formatOTLPLogs(`{"timeUnixNano":"1799380805000000001"}`), api.DeduplicationRequest},
 		{"/v1/traces", formatOTLPSpans(formatSpan()), api.DeduplicationEvents},
@@ -125,7 +126,7 @@ func TestReplyAndUsageSayWhichRetriesAreStoredOnce(t *testing.T) {
 		assert.Empty(t, reply.header.Get(api.OmittedEventKeysHeader))
 		expectedCounts.CountRequest(test.expected)
 	}
-	require.Equal(t, api.DeduplicationCounts{None: 5, Request: 3, Events: 4}, expectedCounts)
+	require.Equal(t, api.DeduplicationCounts{None: 5, Request: 4, Events: 4}, expectedCounts)
 	require.Equal(t, expectedCounts, c.getCompleteUsage(0, key).Usage.Deduplication)
 }
 

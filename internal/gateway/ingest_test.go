@@ -36,7 +36,7 @@ func TestIngestStoresOneRecordPerRequest(t *testing.T) {
 	require.JSONEq(t, `{"accepted":2,"untimed":1}`, gateway.ingest(t, key, []byte(`{"ts":1700000000.5,"http":{"status":500}} {"a":true}`)).body)
 	require.JSONEq(t, `{"accepted":3,"untimed":3,"idempotent":false}`,
 		gateway.send(t, http.MethodPost, "/v1/ingest/events", key, []byte("a\nb\nc"), "Content-Type", "Text/Plain; charset=utf-8").body)
-	require.JSONEq(t, `{"accepted":0,"idempotent":false}`, gateway.ingest(t, key, nil).body)
+	require.JSONEq(t, `{"accepted":0}`, gateway.ingest(t, key, nil).body)
 
 	records := c.listRecords()
 	require.Len(t, records, 2)

@@ -25,8 +25,8 @@ type Tenant struct {
 	RulesDigest string `json:"rules_digest,omitempty"`
 	// DeletionSnapshot is the first snapshot that hides the events of the tenant's last deletion, or 0. No query may read an older one.
 	DeletionSnapshot int64 `json:"deletion_snapshot,omitempty"`
-	// MaxDeletedTime is at least the _time of every deleted event, and LastDeletionTime is when the last deletion was requested. Both are
-	// Unix nanoseconds.
+	// MaxDeletedTime is at least the _time of every deleted event, and LastDeletionTime is when the last deletion was requested, or the
+	// latest _time of a quarantined request that has lost events to one. Both are Unix nanoseconds.
 	MaxDeletedTime   int64 `json:"max_deleted_time,omitempty"`
 	LastDeletionTime int64 `json:"last_deletion_time,omitempty"`
 	// RetentionHistory is that of Limits.Retention.

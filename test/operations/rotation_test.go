@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
@@ -61,6 +64,21 @@ func TestSecretAndAdminTokenRotateUnderLoad(t *testing.T) {
 	page.Cursor = firstPage.NextCursor
 	require.NotEmpty(t, page.Cursor)
 
+	// The fingerprint of an erased event that a rule has redacted depends on a key, which the rotation must keep.
+	redacted, eventTime := d.createAdminAccount("redacted"), time.Now().Truncate(time.Second).Add(time.Millisecond).Format(time.RFC3339Nano)
+	sendUsers := func(users ...string) {
+		request := client.IngestRequest{Table: tenant.Logs, OmitIdempotencyKey: true}
+		for _, user := range users {
+			request.Body = fmt.Appendf(request.Body, `{"time": %q, "user": %q, "email": "%[2]s@example.com"}`, eventTime, user)
+		}
+		_, err := redacted.client.Ingest(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.NoError(t, redacted.client.PutRules(t.Context(), api.Rule{Action: api.RuleRedact, Field: "email", Pattern: ".+"}))
+	sendUsers("ann")
+	_, err = redacted.client.DeleteEvents(t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Where: "user = 'ann'"}})
+	require.NoError(t, err)
+
 	for _, step := range [][4]string{{clusterSecret, newSecret, oldToken, newToken}, {newSecret, clusterSecret, newToken, oldToken}, {newSecret, "", newToken, ""}} {
 		d.environment["SECRET"], d.environment["ACCEPTED_SECRET"], d.environment["ADMIN_TOKEN"], d.environment["ACCEPTED_ADMIN_TOKEN"] = step[0], step[1], step[2], step[3]
 		d.restartMachines()
@@ -79,6 +97,10 @@ func TestSecretAndAdminTokenRotateUnderLoad(t *testing.T) {
 	d.admin = d.admin.WithToken(newToken)
 	load.finish()
 	assert.Equal(t, 5, a.countRows("true"))
+	sendUsers("ann", "bob")
+	users, err := redacted.client.Query(t.Context(), api.QueryRequest{SQL: "SELECT user FROM logs", ReadOptions: api.ReadOptions{WaitForIngest: true}})
+	require.NoError(t, err)
+	require.Equal(t, `[["bob"]]`, fmt.Sprintf("%s", users.Rows))
 
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, d.getURL("writer-0")+"/metrics", nil)
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -15,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -153,5 +155,22 @@ func (m *Manager) writeRecord(ctx context.Context, entry packmeta.Entry) error {
 		return fmt.Errorf("decode the request in the entry of %s: %w", entry.Object, err)
 	}
 	record.State, record.WaitingFor = api.DeletionHidden, api.StageFiles
-	return m.Store.CreateDeletionRecord(ctx, record)
+	return m.Store.CreateDeletionRecord(ctx, record, m.findMaxCoveredTime(entry))
+}
+
+// findMaxCoveredTime returns a bound on the _time of the rows that deletion covers in files.
+func (m *Manager) findMaxCoveredTime(deletion packmeta.Entry) int64 {
+	maxTime, stream := int64(math.MinInt64), deletion.GetDeletedStream()
+	for _, tier := range m.Entries.CloneEntries().ByTier[:packmeta.TierManifest+1] {
+		for _, entry := range tier {
+			for _, stored := range entry.StoredSegments {
+				if deletion.CoversSegment(entry.Revision, stored) {
+					maxTime = max(maxTime, stored.MaxTime)
+				} else if entry.Revision > deletion.Revision && stored.OldestRevision < deletion.Revision && stored.Stream() == stream {
+					maxTime = max(maxTime, segment.GetBucketEnd(stored.MaxTime)) // A merge may have replaced later rows by fingerprints.
+				}
+			}
+		}
+	}
+	return maxTime
 }

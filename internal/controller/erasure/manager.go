@@ -37,7 +37,7 @@ type Store interface {
 	GetDeletion(ctx context.Context, owner tenant.Ref, id string) (metastore.DeletionRecord, error)
 	ListPendingDeletions(ctx context.Context) ([]metastore.DeletionRecord, error)
 	CountPendingDeletions(ctx context.Context, owner tenant.Ref) (int64, error)
-	CreateDeletionRecord(ctx context.Context, record metastore.DeletionRecord) error
+	CreateDeletionRecord(ctx context.Context, record metastore.DeletionRecord, maxCoveredTime int64) error
 	UpdateDeletionRecord(ctx context.Context, owner tenant.Ref, id string, update func(*metastore.DeletionRecord)) error
 	TrimErasedDeletions(ctx context.Context, owner tenant.Ref) error
 	ListGarbage(ctx context.Context) ([]metastore.GarbageRecord, error)

@@ -16,12 +16,14 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Store is the metastore.
 type Store interface {
 	ListPositions(ctx context.Context) (map[uint32]clusterview.Position, int64, error)
 	NewUploadLeases(ctx context.Context) *metastore.UploadLeases
+	RecordErasedReplay(ctx context.Context, owner tenant.Ref, maxTime int64) error
 }
 
 // Entries is the catalog's index.

@@ -183,6 +183,9 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 	header, _ := batch.DecodeHeader(replay.Data) // The compactor reports a malformed record.
 	replay.Deletions = m.listDeletions(append([]quarantinedItem{q}, listCopies(header.RequestID)...))
 	result, err := m.Compactors.ReplayRecord(ctx, compactorURL, replay)
+	if err == nil {
+		err = m.recordErasedRows(ctx, result.Pack, replay.Deletions, replay.Data)
+	}
 	if err != nil {
 		return err
 	}

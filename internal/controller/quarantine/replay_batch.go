@@ -121,5 +121,8 @@ func (m *Manager) storeBatch(ctx context.Context, compactorURL string, items []q
 			return err
 		}
 	}
+	if err := m.recordErasedRows(ctx, uploaded.Pack, replay.Deletions, replay.Records...); err != nil {
+		return err
+	}
 	return m.replaceQuarantined(decided, uploaded.Pack, nil, replay.Deletions)
 }

@@ -96,6 +96,11 @@ func Start(t testing.TB) *Cluster {
 	return c
 }
 
+// SetClusterVersion must precede StartCatalog.
+func (c *Cluster) SetClusterVersion(version int) {
+	metastoretest.PutClusterVersion(c.t, c.metastoreConfig, version)
+}
+
 // register makes a node visible to the cluster's view. The result stops the node, as does the end of the test.
 func (c *Cluster) register(role, name, url string, stopNode func()) (stop func()) {
 	registration := c.Metastore.Register(&node.Node{Name: name, Role: role, URL: url})

@@ -37,6 +37,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/overload"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -120,6 +121,9 @@ type API struct {
 	claims           claimshare.Ledger
 	appender         *hedge.Appender
 	bulk             bulkPath
+	// wrappingKeys unwrap redactionKey, which is that of the last view.
+	wrappingKeys [][]byte
+	redactionKey atomic.Pointer[batch.RedactionKey]
 }
 
 // New adds the ingest routes to mux, and the procedures of ingest to n.Mux. The caller must call ApplyView before the first request.
@@ -131,6 +135,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		mux:             mux,
 		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
 		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
+		wrappingKeys:    n.Credentials.DeriveKeys(clusterview.RedactionKeyPurpose),
 	}
 	if a.config.ExcessClock == nil {
 		a.config.ExcessClock = clock.GetUptime

@@ -137,7 +137,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		return nil, err
 	}
 	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
-	header, eventKeyCount := a.selectEventKeys(request, result, eventIDCount)
+	header, eventKeyCount, level := a.selectEventKeys(request, result, eventIDCount)
 	request.ingestOutcome = ingestOutcome{
 		bulk:           request.format.bulk,
 		eventIDCount:   eventIDCount,
@@ -146,24 +146,28 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		untimedCount:   result.UntimedRows.CountRows(),
 		decodedBytes:   len(decoded),
 		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventKeyCount,
-		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
+		deduplication:  level,
 	}
 	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
 	times := result.Batch.MeasureRequestTimes(result.UntimedRows, header.ReceiptTime, request.firstAttemptTime)
-	if request.isIdempotent {
+	if request.isIdempotent() {
 		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(decoded, converted), decoded)
 	} else { // Its only copies are this gateway's hedges. The ID is stored, because a partition without a quorum can keep one past the window.
-		header.RequestID, times.SentTime = generateRequestID(), header.ReceiptTime
+		if header.RequestID = generateRequestID(); eventKeyCount == 0 {
+			times.SentTime = header.ReceiptTime // No lookup can find anything of an earlier attempt.
+		}
 	}
-	header.SetRequestTimes(times)
-	if request.isIdempotent && request.idempotencyKey == "" {
+	if header.SetRequestTimes(times); request.firstAttemptTime < header.ReceiptTime {
+		header.SetFirstAttemptTime(request.firstAttemptTime)
+	}
+	if request.isIdempotent() && request.idempotencyKey == "" {
 		header.SetMayBeRegrouped()
 	}
 	header.SetRequestSize(len(decoded), result.Batch.RowCount)
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
 	}
-	header, events := request.applyRuleOutcome(ruleOutcome, header, result)
+	header, events := request.applyRuleOutcome(ruleOutcome, header, result, a.redactionKey.Load())
 	if request.clusterVersion < release.ClusterVersion3 {
 		header.Members = nil // A writer of the previous release would quarantine the record.
 	}

@@ -14,13 +14,18 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// selectEventKeys returns a header with only the fields that define event keys, and the number of events that have keys.
+// selectEventKeys returns a header with only the fields that define event keys, the number of events that have keys, and the
+// retries that are recognized.
 //
 // Content keys are a default that no tenant has chosen, so they cause no 429: past the tenant's limits they are omitted.
-func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (header batch.Header, keyCount int) {
+func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (header batch.Header, keyCount int, level api.Deduplication) {
 	contentKeys := request.findContentKeys(result, eventIDCount)
+	level = request.selectDeduplication(result, eventIDCount, contentKeys)
 	if contentKeys.Count > 0 && !request.admitContentKeys(contentKeys.Count) {
 		request.omittedKeyCount, contentKeys = contentKeys.Count, protocol.ContentKeys{}
+		if level == api.DeduplicationEvents { // Another attempt may get its keys, and must have the same request ID.
+			level = api.DeduplicationRequest
+		}
 	}
 	switch {
 	case eventIDCount > 0:
@@ -32,7 +37,19 @@ func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, e
 		header = batch.Header{EventIDField: batch.ContentKeyField, UntimedRows: contentKeys.ExcludedRows, KeyTimes: result.KeyTimes}
 	}
 	header.SetIdentity(contentKeys.Identity)
-	return header, eventIDCount + contentKeys.Count
+	return header, eventIDCount + contentKeys.Count, level
+}
+
+// selectDeduplication does not count a content key that includes other events of the request, since a retry may lack those.
+func (r *ingestRequest) selectDeduplication(result *protocol.Result, eventIDCount int, contentKeys protocol.ContentKeys) api.Deduplication {
+	switch {
+	case eventIDCount+contentKeys.Count-contentKeys.AnchoredCount == result.Batch.RowCount:
+		return api.DeduplicationEvents
+	case r.idempotencyKey != "" || r.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying):
+		return api.DeduplicationRequest
+	default:
+		return api.DeduplicationNone
+	}
 }
 
 func (r *ingestRequest) findContentKeys(result *protocol.Result, eventIDCount int) protocol.ContentKeys {
@@ -73,22 +90,13 @@ var deduplicationValues = map[api.Deduplication][]string{
 	api.DeduplicationEvents:  {string(api.DeduplicationEvents)},
 }
 
-func (o *ingestOutcome) getDeduplication() api.Deduplication {
-	switch {
-	case o.eventKeyCount == o.eventCount:
-		return api.DeduplicationEvents
-	case o.isIdempotent:
-		return api.DeduplicationRequest
-	default:
-		return api.DeduplicationNone
-	}
-}
+// isIdempotent reports whether a retry with the same body gets the same request ID.
+func (o *ingestOutcome) isIdempotent() bool { return o.deduplication != api.DeduplicationNone }
 
 // reportDeduplication says in the reply and in the tenant's usage which retries of an accepted request are stored once.
 func (r *ingestRequest) reportDeduplication(w http.ResponseWriter) {
-	level := r.getDeduplication()
-	w.Header()[api.DeduplicationHeader] = deduplicationValues[level]
-	r.state.CountDeduplication(level, r.omittedKeyCount)
+	w.Header()[api.DeduplicationHeader] = deduplicationValues[r.deduplication]
+	r.state.CountDeduplication(r.deduplication, r.omittedKeyCount)
 	if r.omittedKeyCount > 0 {
 		w.Header().Set(api.OmittedEventKeysHeader, strconv.Itoa(r.omittedKeyCount))
 	}

@@ -85,9 +85,9 @@ type ingestOutcome struct {
 	untimedCount int
 	// placementBytes is what the request counts toward the tenant's use of shared partitions.
 	placementBytes int
-	// isIdempotent reports that a retry would get the same request ID.
-	isIdempotent bool
-	bulk         *elasticsearch.Bulk
+	// deduplication says which retries are recognized. It depends only on the request as it was sent.
+	deduplication api.Deduplication
+	bulk          *elasticsearch.Bulk
 }
 
 // ingestRequest is an authenticated ingest request on its way to the queue.

@@ -46,7 +46,7 @@ func (nativeProtocol) writeSuccess(w http.ResponseWriter, _ *http.Request, outco
 	if outcome.untimedCount > 0 {
 		reply.Bytes = strconv.AppendInt(append(reply.Bytes, `,"untimed":`...), int64(outcome.untimedCount), 10)
 	}
-	if !outcome.isIdempotent {
+	if !outcome.isIdempotent() {
 		reply.Bytes = append(reply.Bytes, `,"idempotent":false`...)
 	}
 	httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, append(reply.Bytes, "}\n"...))

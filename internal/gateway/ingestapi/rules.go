@@ -55,11 +55,11 @@ func (r *ingestRequest) evaluateRules(result *protocol.Result, options protocol.
 }
 
 // applyRuleOutcome returns the header and the events to store. header is complete, and describes the request as it was sent.
-func (r *ingestRequest) applyRuleOutcome(outcome ruleOutcome, header batch.Header, result *protocol.Result) (batch.Header, *batch.Batch) {
+func (r *ingestRequest) applyRuleOutcome(outcome ruleOutcome, header batch.Header, result *protocol.Result, key *batch.RedactionKey) (batch.Header, *batch.Batch) {
 	if outcome.redacted == result.Batch && len(outcome.dropped) == 0 {
 		return header, result.Batch
 	}
-	record := &batch.Record{Header: header, Batch: *result.Batch}
+	record := &batch.Record{Header: header, Batch: *result.Batch, RedactionKey: key}
 	if outcome.redacted == result.Batch {
 		outcome.redacted = &record.Batch
 	}

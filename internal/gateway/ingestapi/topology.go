@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -22,9 +23,10 @@ type topology struct {
 	reservedWeight    float64
 }
 
-// ApplyView updates the quota peers and the partitions that requests are routed to. Calls must not overlap.
+// ApplyView updates the redaction key, the quota peers and the partitions that requests are routed to. Calls must not overlap.
 func (a *API) ApplyView(view *clusterview.View) {
 	a.bulk.applyView(view)
+	a.redactionKey.Store((*batch.RedactionKey)(view.RedactionKey.Unwrap(a.wrappingKeys...)))
 
 	a.Quotas.SetPeers(listQuotaPeers(view.ListNodes(a.node.Role)))
 	var relayURLs []string

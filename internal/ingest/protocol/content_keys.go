@@ -20,8 +20,10 @@ const (
 
 // ContentKeys describes the content keys of a request.
 type ContentKeys struct {
-	Count    int
-	Identity batch.Identity
+	Count int
+	// AnchoredCount of the keys include the earliest events of the request.
+	AnchoredCount int
+	Identity      batch.Identity
 	// ExcludedRows is the [batch.Header.UntimedRows] of a record that has the keys.
 	ExcludedRows batch.RowSet
 }
@@ -46,6 +48,6 @@ func (r *Result) SelectContentKeys(eventIDField string) (keys ContentKeys) {
 		return ContentKeys{}
 	}
 	keys.ExcludedRows = keyRows.Invert(rowCount)
-	keys.Count = r.Batch.CountContentKeys(keys.Identity, keys.ExcludedRows, eventIDField)
+	keys.Count, keys.AnchoredCount = r.Batch.CountContentKeys(keys.Identity, keys.ExcludedRows, eventIDField)
 	return keys
 }

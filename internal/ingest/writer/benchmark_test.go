@@ -98,11 +98,11 @@ func BenchmarkErasureLookup(b *testing.B) {
 	payload := batch.AppendRecord(nil, header, result.Batch)
 	for name, run := range map[string]func() error{
 		"new": func() error {
-			_, err := batch.FindMinTime(payload)
+			_, _, err := batch.FindTimeRange(payload)
 			return err
 		},
 		"old": func() error {
-			_, _, err := listErasureQueries(payload, batch.ErasureBounds{MaxTime: math.MaxInt64})
+			_, err := listCopyQueries(&record{payload: payload, redactionKey: &batch.RedactionKey{}}, batch.CopyBounds{MaxErasedTime: math.MaxInt64})
 			return err
 		},
 	} {

@@ -47,11 +47,15 @@ type cluster struct {
 	readErrors sync.Map
 }
 
-func startCluster(t *testing.T) *cluster {
+// startCluster calls each of configure before it starts a node.
+func startCluster(t *testing.T, configure ...func(*cluster)) *cluster {
 	c := &cluster{Cluster: storagetest.Start(t), t: t, claimer: &memoryClaimer{}, stopCatalog: func() {}}
 	c.dependencies = Dependencies{
 		Partitions: c.Metastore.PartitionStore, Entries: c.Metastore.EntryStore, Tenants: c.Metastore.TenantStore, Views: c.Metastore.WatchView(""),
 		Queue: c.Queue, Claimer: c.claimer, Objects: c.Objects, Catalog: c.Catalog, SyncChangeLog: func(context.Context) error { return nil },
+	}
+	for _, change := range configure {
+		change(c)
 	}
 	c.runAsController(func(leadership *metastore.Leadership) (err error) {
 		c.partitions, err = leadership.CreatePartitions(t.Context(),
@@ -217,14 +221,20 @@ func (c *cluster) uploadRequest(r request) ([]byte, *payload.Pointer) {
 // appendClaimedPointer leaves r in otherPartition as a writer does that has claimed its pointer, and has crashed before the commit.
 func (c *cluster) appendClaimedPointer(r request) *payload.Pointer {
 	data, pointer := c.uploadRequest(r)
-	location, partition := c.appendRecord(otherPartition, pointer.Encode()), c.partitions[otherPartition]
+	c.appendClaimed(&payload.QueuedPointer{Pointer: pointer, Data: data}, pointer.Encode())
+	return pointer
+}
+
+// appendClaimed appends encoded to otherPartition, sets the location of queued, and claims that.
+func (c *cluster) appendClaimed(queued *payload.QueuedPointer, encoded []byte) {
+	location, partition := c.appendRecord(otherPartition, encoded), c.partitions[otherPartition]
+	queued.Partition, queued.QueueOffset = partition.ID, location.Offset
 	next := clusterview.Position(c.Queue.ListRecords(partition.ID)[location.Offset].Next)
 	require.NoError(c.t, dedupclient.PrepareClaims(c.t.Context(), c.Metastore.PartitionStore, c.Queue, []metastore.Advance{{Partition: partition.ID, OwnerEpoch: partition.OwnerEpoch, Next: next}}))
-	_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: partition.ID, QueueOffset: location.Offset, Data: data})
+	_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), queued)
 	if !errors.Is(err, errClaimDeferred) && !errors.Is(err, payload.ErrWinnerUnreadable) {
 		require.NoError(c.t, err)
 	}
-	return pointer
 }
 
 // loseObject makes every copy of an object missing until the result is called.

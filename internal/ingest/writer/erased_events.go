@@ -8,18 +8,34 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// planErasureLookup returns the bounds within which r can repeat a deleted event, and the revision that follows the commits of those
-// events. maxRevision is 0 if r can repeat none.
-func planErasureLookup(r *record, view *clusterview.View, horizon metastore.ClaimHorizon) (bounds batch.ErasureBounds, maxRevision int64) {
+// planCopyLookup returns the bounds within which r can repeat a deleted event, or a stored one with an ID whose claim has expired. maxRevision
+// follows the commits of those events, and is 0 if r can repeat none.
+func planCopyLookup(r *record, view *clusterview.View, horizon metastore.ClaimHorizon) (bounds batch.CopyBounds, maxRevision int64) {
 	owner, exists := view.GetTenant(r.Tenant.ID)
-	if r.err != nil || !exists || owner.DeletionSnapshot == 0 || !r.MayRepeatEvents() {
+	mayBeErased := exists && owner.DeletionSnapshot != 0 && (r.MayRepeatEvents() || r.isSoftDeleted)
+	mayBeExpired := horizon.ExpiryRevision > 0 && r.HasIDs()
+	if r.err != nil || !mayBeErased && !mayBeExpired {
 		return bounds, 0
 	}
-	minTime, err := batch.FindMinTime(r.payload)
+	minTime, _, err := batch.FindTimeRange(r.payload)
 	if r.err = err; err != nil {
 		return bounds, 0
 	}
-	bounds.MaxTime = owner.MaxDeletedTime
+	bounds = batch.CopyBounds{MaxErasedTime: math.MinInt64, MaxExpiredTime: math.MinInt64, MaxUnhashedTime: math.MinInt64, IsRetry: r.isSoftDeleted}
+	if mayBeExpired {
+		if bounds.MaxExpiredTime = horizon.GetLastExpiredTime(); horizon.MayHaveExpired(r.GetFirstAttemptTime()) {
+			bounds.MaxExpiredTime = math.MaxInt64
+		}
+		if minTime <= bounds.MaxExpiredTime {
+			maxRevision = horizon.ExpiryRevision
+		}
+	}
+	if !mayBeErased {
+		return bounds, maxRevision
+	}
+	if bounds.MaxErasedTime = owner.MaxDeletedTime; int64(owner.Incarnation) < view.RedactionKey.VersionRevision {
+		bounds.MaxUnhashedTime = view.RedactionKey.CreatedAt.UnixNano()
+	}
 	// Within the window, the claim of an ID outlives its row. After it, only the age of the request tells a retry from a reuse of that ID.
 	if times, _ := r.GetRequestTimes(); r.EventIDField != "" && horizon.MayHaveExpired(times.SentTime) {
 		sentTime := max(times.SentTime, math.MinInt64+int64(horizon.Window))
@@ -28,20 +44,19 @@ func planErasureLookup(r *record, view *clusterview.View, horizon metastore.Clai
 	}
 	switch {
 	case minTime > owner.MaxDeletedTime:
-		return bounds, 0
-	case minTime > owner.LastDeletionTime: // A deletion ends in the future. New events must not each search the files since then.
-		return bounds, owner.DeletionSnapshot
+		return bounds, maxRevision
+	case minTime > owner.LastDeletionTime: // A deletion has covered future times. New events must not each search the files since then.
+		return bounds, max(maxRevision, owner.DeletionSnapshot)
 	}
 	return bounds, math.MaxInt64 // The replay of a quarantined record erases rows in a later commit than the deletion.
 }
 
-// listErasureQueries is [batch.Record.ListErasureQueries] for an encoded record.
-func listErasureQueries(payload []byte, bounds batch.ErasureBounds) (_ []batch.FingerprintQuery, rows []int, err error) {
+// listCopyQueries is [batch.Record.ListCopyQueries] for the payload of r.
+func listCopyQueries(r *record, bounds batch.CopyBounds) (_ []batch.CopyQuery, err error) {
 	defer recoverAsError(&err)
 	var decoded batch.Record
-	if err := decoded.Decode(payload); err != nil {
-		return nil, nil, err
+	if err := r.decodePayload(&decoded); err != nil {
+		return nil, err
 	}
-	queries, rows := decoded.ListErasureQueries(bounds)
-	return queries, rows, nil
+	return decoded.ListCopyQueries(bounds), nil
 }

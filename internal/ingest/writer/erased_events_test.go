@@ -18,7 +18,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // newDeletionRequest selects the events that match condition and are not in the future.
@@ -218,21 +217,6 @@ func TestNewEventIsStoredIfItEqualsADeletedOneOnlyAfterRedaction(t *testing.T) {
 	}
 }
 
-// An event without a key is compared by its time and its stored fields, since nothing records what a rule removed.
-func TestKnownBugKeylessEventIsDroppedIfItEqualsADeletedOneAfterRedaction(t *testing.T) {
-	t.Parallel()
-	c, eventTime, eventIDField := startCluster(t), time.Now().Truncate(time.Second).Add(-time.Minute), ""
-	if knownbugs.IsControl() {
-		eventIDField = "email"
-	}
-	c.commitRedactedEvents(eventTime, eventIDField, "first@example.com", 2, 3)
-	c.eraseEvents("id = 1", 2, 3)
-	c.commitRedactedEvents(eventTime, eventIDField, "second@example.com", 4, 5)
-	c.WaitUntil("the second request is stored", func() bool { return slices.Contains(c.ReadIDs(c.stream), 5) })
-	ids := c.ReadIDs(c.stream)
-	knownbugs.ReportResult(t, !slices.Contains(ids, 1), "the table has the events %v: expected 1 to 5", ids)
-}
-
 func TestRetryOfADeletedEventWithARedactedContentKeyIsDropped(t *testing.T) {
 	t.Parallel()
 	c, then := startCluster(t), time.Now().Truncate(time.Second).Add(-5*testWindow)
@@ -246,27 +230,22 @@ func TestRetryOfADeletedEventWithARedactedContentKeyIsDropped(t *testing.T) {
 }
 
 // A lookup of events that are later than the deletion searches only the files from before it, and a replay writes a later one.
-func TestKnownBugRegroupedRetryRestoresAFutureEventThatWasInQuarantine(t *testing.T) {
+func TestRegroupedRetryRevivesNoFutureEventThatWasInQuarantine(t *testing.T) {
 	t.Parallel()
 	c, original := startCluster(t), request{ids: []int64{1, 2}, eventTime: time.Now().Add(time.Hour)}
 	_, pointer := c.uploadRequest(original)
-	restorePayload := func() {}
-	if !knownbugs.IsControl() {
-		restorePayload = c.loseObject(pointer.Object.FormatName())
-	}
+	restorePayload := c.loseObject(pointer.Object.FormatName())
 	c.appendRecord(sharedPartition, pointer.Encode())
 	c.waitForCommit(sharedPartition)
 	deletionRequest := c.newDeletionRequest("id = 1")
-	deletionRequest.MaxTime = original.eventTime.Add(time.Hour).UnixNano()
+	deletionRequest.MaxTime = math.MaxInt64 - 1
 	_, err := c.Catalog.CreateDeletion(t.Context(), deletionRequest)
 	require.NoError(t, err)
 	restorePayload()
 	c.waitForErasure()
 	c.requireIDs(0, 2)
 	c.commitRequests(sharedPartition, request{ids: []int64{1, 3}, eventTime: original.eventTime})
-	c.WaitUntil("the retry is stored", func() bool { return slices.Contains(c.ReadIDs(c.stream), 3) })
-	ids := c.ReadIDs(c.stream)
-	knownbugs.ReportResult(t, slices.Contains(ids, 1), "the table has the events %v: expected 2 and 3", ids)
+	c.requireIDs(0, 2, 3)
 }
 
 // countingCatalog counts the listings of lookups.
@@ -292,6 +271,19 @@ func TestEventsAfterADeletionAndThoseOfOtherTenantsAreNotLookedUp(t *testing.T) 
 	c.commitRequests(otherPartition, request{ids: []int64{3}, eventTime: time.Now()}, request{ids: []int64{4}, eventIDField: "id"})
 	c.requireIDs(0, 2, 3, 4)
 	require.Zero(t, catalog.listingCount.Load())
+}
+
+func TestDeletionWithoutAnEndCausesLookupsOnlyUpToTheLatestStoredTime(t *testing.T) {
+	t.Parallel()
+	catalog := &countingCatalog{}
+	c := startCluster(t, func(c *cluster) { catalog.Catalog, c.dependencies.Catalog = c.Catalog, catalog })
+	g, f := c.startGateway(), requestFactory{kindKeyless, time.Now().Add(time.Hour)}
+	g.commitRequest(f.newRequest("ann@example.com", 1, 2))
+	c.eraseGroup(1)
+	g.commitRequest(requestFactory{kindKeyless, f.startTime.Add(time.Second)}.newRequest("ann@example.com", 3))
+	require.Zero(t, catalog.listingCount.Load())
+	g.commitRequest(f.newRequest("ann@example.com", 1, 4))
+	c.requireGroups(2, 3, 4)
 }
 
 // delayedViews returns a fixed view, if it has one, until a caller waits for a revision.

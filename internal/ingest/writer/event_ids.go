@@ -59,13 +59,19 @@ func (w *writer) dropDuplicateEvents(ctx context.Context, scope *claimScope, rec
 	return nil
 }
 
+// decodePayload replaces decoded by the record of r, with the key that its hashes need.
+func (r *record) decodePayload(decoded *batch.Record) error {
+	decoded.RedactionKey = r.redactionKey
+	return decoded.Decode(r.payload)
+}
+
 // appendKeysFunc is the type of [batch.Record.AppendEventKeys].
 type appendKeysFunc func(*batch.Record, []batch.EventKey) []batch.EventKey
 
-// decodeEventKeys appends the keys of payload to keys. decoded is scratch space.
-func decodeEventKeys(keys []batch.EventKey, payload []byte, decoded *batch.Record, appendKeys appendKeysFunc) (_ []batch.EventKey, err error) {
+// decodeEventKeys appends the keys of r to keys. decoded is scratch space.
+func decodeEventKeys(keys []batch.EventKey, r *record, decoded *batch.Record, appendKeys appendKeysFunc) (_ []batch.EventKey, err error) {
 	defer recoverAsError(&err)
-	if err := decoded.Decode(payload); err != nil {
+	if err := r.decodePayload(decoded); err != nil {
 		return nil, err
 	}
 	return appendKeys(decoded, keys), nil
@@ -81,7 +87,7 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 		if r.EventIDField == "" && len(r.lostRows) == 0 || r.err != nil {
 			continue
 		}
-		if keys, r.err = decodeEventKeys(keys[:0], r.payload, &decoded, appendKeys); r.err != nil {
+		if keys, r.err = decodeEventKeys(keys[:0], r.record, &decoded, appendKeys); r.err != nil {
 			decoded = batch.Record{} // A panic can leave its buffers inconsistent.
 			continue
 		}

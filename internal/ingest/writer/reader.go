@@ -48,6 +48,10 @@ type record struct {
 	// isStored and storedRows are what a lookup has found of the request and of its events.
 	isStored   bool
 	storedRows batch.RowSet
+	// isSoftDeleted is set if a lookup has found the request in a file that a lowered retention hides.
+	isSoftDeleted bool
+	// redactionKey is set before the lookups. It is nil below cluster version 4.
+	redactionKey *batch.RedactionKey
 }
 
 // cycle is the input of one pack: every record in the ranges of advances.

@@ -26,17 +26,19 @@ var errLookupBehind = errors.New("an earlier lookup of the stream is still runni
 // streamLookup is the lookup for the records of one stream.
 type streamLookup struct {
 	query   lookup.Query
-	records []*record
-	// requestIndexes has the index of each of records in query.Requests, or -1. events is parallel to it.
-	requestIndexes []int
-	events         []batch.MatchedEvents
-	// erasureRows has, for each of records, the row of each of its elements of query.Erasures.
-	erasureRows [][]int
+	records []recordLookup
 
 	// result and err are set before done is closed.
 	result lookup.Result
 	err    error
 	done   chan struct{}
+}
+
+// recordLookup is the part of a lookup that one record has added. Its requests and copies follow those of the previous record in the query.
+type recordLookup struct {
+	*record
+	requestCount, copyCount int
+	events                  batch.MatchedEvents
 }
 
 // dropStoredCopies drops the requests that are in the stored files, and sets the storedRows of the others. It searches only for
@@ -51,17 +53,37 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 	if err != nil {
 		return records, err
 	}
-	view, err := w.Views.WaitForRevision(ctx, horizon.DeletionRevision)
+	view, err := w.Views.WaitForRevision(ctx, max(horizon.DeletionRevision, horizon.RedactionKeyRevision))
 	if err != nil {
 		return records, err
 	}
 	w.deferCoveredResends(ctx, scope, view, records)
+	redactionKey, selected := (*batch.RedactionKey)(view.RedactionKey.Unwrap(w.wrappingKeys...)), make([]*record, len(records))
 	for index := range records {
-		records[index].isPastWindow = scope.isLate && horizon.ExpiryRevision > 0 && records[index].ReceiptTime < horizon.ExpiredUntil.UnixNano()
+		r := &records[index]
+		r.isPastWindow = scope.isLate && horizon.ExpiryRevision > 0 && r.ReceiptTime < horizon.ExpiredUntil.UnixNano()
+		r.redactionKey, selected[index] = redactionKey, r
 	}
-	lookups := planLookups(records, view, horizon, scope.isLate || scope.IsExclusive)
 	waitContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
+	w.runLookups(ctx, waitContext, scope, planLookups(selected, view, horizon, scope.isLate || scope.IsExclusive))
+	// A request that only soft-deleted files have may be a new import, which must outlive them, unless its sender has declared it a retry.
+	// It is then stored without its deleted events.
+	selected = slices.DeleteFunc(selected, func(r *record) bool {
+		r.isStored = r.isStored || r.isSoftDeleted && horizon.MayHaveExpired(r.GetFirstAttemptTime())
+		return !r.isSoftDeleted || r.isStored
+	})
+	w.runLookups(ctx, waitContext, scope, planLookups(selected, view, horizon, scope.isLate || scope.IsExclusive))
+	return slices.DeleteFunc(records, func(r record) bool {
+		if r.isStored {
+			scope.duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
+		}
+		return r.isStored
+	}), nil
+}
+
+// runLookups updates the records of lookups, and defers those whose lookup outlasts waitContext.
+func (w *writer) runLookups(ctx, waitContext context.Context, scope *claimScope, lookups map[packmeta.Stream]*streamLookup) {
 	for _, l := range lookups {
 		w.startLookup(ctx, waitContext, scope, l)
 	}
@@ -73,24 +95,17 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 			}
 		}
 	}
-	return slices.DeleteFunc(records, func(r record) bool {
-		if r.isStored {
-			scope.duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
-		}
-		return r.isStored
-	}), nil
 }
 
 // planLookups returns a lookup for each stream that needs one. With ignoresClaims, every record does.
-func planLookups(records []record, view *clusterview.View, horizon metastore.ClaimHorizon, ignoresClaims bool) map[packmeta.Stream]*streamLookup {
+func planLookups(records []*record, view *clusterview.View, horizon metastore.ClaimHorizon, ignoresClaims bool) map[packmeta.Stream]*streamLookup {
 	// Any request or event can have a copy without a claim up to commonRevision. Up to ExpiryRevision, only an old request can.
 	commonRevision := horizon.LossRevision
 	if ignoresClaims {
 		commonRevision = math.MaxInt64
 	}
 	lookups := map[packmeta.Stream]*streamLookup{}
-	for index := range records {
-		r := &records[index]
+	for _, r := range records {
 		times, isIDStored := r.GetRequestTimes()
 		maxRevision := commonRevision
 		_, isSkipped := horizon.SkippedPartitions[r.location.Partition]
@@ -102,8 +117,8 @@ func planLookups(records []record, view *clusterview.View, horizon metastore.Cla
 			comparesEvents, maxRevision = true, max(maxRevision, horizon.ExpiryRevision)
 		}
 		comparesRequest := isIDStored && maxRevision > 0
-		erasureBounds, erasureRevision := planErasureLookup(r, view, horizon)
-		if r.err != nil || !comparesRequest && !comparesEvents && erasureRevision == 0 {
+		copyBounds, copyRevision := planCopyLookup(r, view, horizon)
+		if r.err != nil || !comparesRequest && !comparesEvents && copyRevision == 0 {
 			continue
 		}
 		l := lookups[r.getStream()]
@@ -111,40 +126,44 @@ func planLookups(records []record, view *clusterview.View, horizon metastore.Cla
 			l = &streamLookup{query: lookup.Query{Stream: r.getStream()}, done: make(chan struct{})}
 			lookups[r.getStream()] = l
 		}
-		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision, erasureRevision)
+		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision, copyRevision)
 		bounds := batch.ReceiptBounds{MinTime: horizon.GetEarliestReceipt(r.location.Partition, times.SentTime)}
 		bounds.MinIDTime, bounds.MaxIDTime = horizon.GetSharedWindow(r.location.Partition, r.ReceiptTime)
-		l.addRecord(r, comparesRequest, comparesEvents, bounds)
-		var queries []batch.FingerprintQuery
-		var rows []int
-		if erasureRevision > 0 && r.err == nil {
-			queries, rows, r.err = listErasureQueries(r.payload, erasureBounds)
+		part := recordLookup{record: r}
+		if comparesRequest {
+			part.requestCount = l.addRequests(r, bounds)
 		}
-		l.query.Erasures, l.erasureRows = append(l.query.Erasures, queries...), append(l.erasureRows, rows)
+		if comparesEvents {
+			part.events, r.err = addEvents(&l.query.Events, r, bounds)
+		}
+		if copyRevision > 0 && r.err == nil {
+			var queries []batch.CopyQuery
+			queries, r.err = listCopyQueries(r, copyBounds)
+			l.query.Copies, part.copyCount = append(l.query.Copies, queries...), len(queries)
+		}
+		l.records = append(l.records, part)
 	}
 	return lookups
 }
 
-func (l *streamLookup) addRecord(r *record, comparesRequest, comparesEvents bool, bounds batch.ReceiptBounds) {
-	requestIndex := -1
-	if times, _ := r.GetRequestTimes(); comparesRequest {
-		query := segment.RequestQuery{ID: r.RequestID, MinAnchorTime: times.AnchorTime, MaxAnchorTime: times.AnchorTime}
-		if !times.IsTimed {
-			query.MinAnchorTime, query.MaxAnchorTime = bounds.MinTime, math.MaxInt64
-		}
-		requestIndex, l.query.Requests = len(l.query.Requests), append(l.query.Requests, query)
+// addRequests adds each stored form of the ID of r to the query, and returns their number.
+func (l *streamLookup) addRequests(r *record, bounds batch.ReceiptBounds) int {
+	times, _ := r.GetRequestTimes()
+	query := segment.RequestQuery{MinAnchorTime: times.AnchorTime, MaxAnchorTime: times.AnchorTime}
+	if !times.IsTimed {
+		query.MinAnchorTime, query.MaxAnchorTime = bounds.MinTime, math.MaxInt64
 	}
-	var events batch.MatchedEvents
-	if comparesEvents {
-		events, r.err = addEvents(&l.query.Events, r.payload, bounds)
+	ids := r.ListStoredRequestIDs(r.redactionKey)
+	for _, query.ID = range ids {
+		l.query.Requests = append(l.query.Requests, query)
 	}
-	l.records, l.requestIndexes, l.events = append(l.records, r), append(l.requestIndexes, requestIndex), append(l.events, events)
+	return len(ids)
 }
 
-func addEvents(matcher *batch.EventMatcher, payload []byte, bounds batch.ReceiptBounds) (_ batch.MatchedEvents, err error) {
+func addEvents(matcher *batch.EventMatcher, r *record, bounds batch.ReceiptBounds) (_ batch.MatchedEvents, err error) {
 	defer recoverAsError(&err)
 	var decoded batch.Record
-	if err := decoded.Decode(payload); err != nil {
+	if err := r.decodePayload(&decoded); err != nil {
 		return nil, err
 	}
 	return matcher.AddRecord(&decoded, bounds), nil
@@ -188,16 +207,19 @@ func (l *streamLookup) applyResult(ctx context.Context) error {
 	default:
 		return ctx.Err()
 	}
-	isErased := l.result.IsErased
-	for index := 0; l.err == nil && index < len(l.records); index++ {
-		r, requestIndex := l.records[index], l.requestIndexes[index]
-		r.isStored, r.storedRows = requestIndex >= 0 && l.result.IsRequestStored[requestIndex], l.events[index].FindStoredRows(l.result.EventMatches)
-		for _, row := range l.erasureRows[index] {
-			if isErased[0] {
-				r.storedRows.Add(row)
+	if l.err != nil {
+		return l.err
+	}
+	requestIndex, copyIndex := 0, 0
+	for _, r := range l.records {
+		r.isStored = slices.Contains(l.result.IsRequestStored[requestIndex:][:r.requestCount], true)
+		r.isSoftDeleted = slices.Contains(l.result.IsRequestSoftDeleted[requestIndex:][:r.requestCount], true)
+		r.storedRows, requestIndex = r.events.FindStoredRows(l.result.EventMatches), requestIndex+r.requestCount
+		for end := copyIndex + r.copyCount; copyIndex < end; copyIndex++ {
+			if l.result.IsCopyFound[copyIndex] {
+				r.storedRows.Add(l.query.Copies[copyIndex].Row)
 			}
-			isErased = isErased[1:]
 		}
 	}
-	return l.err
+	return nil
 }

@@ -97,6 +97,8 @@ type writer struct {
 	finder           *lookup.Finder
 	// sharedLookups has the streams for which a lookup of the shared partitions is running.
 	sharedLookups sync.Map
+	// wrappingKeys unwrap the redaction key of a view.
+	wrappingKeys [][]byte
 	// coveredRequests is nil until a tenant with a deletion has a record.
 	coveredRequests atomic.Pointer[coveredRequestSet]
 }
@@ -112,6 +114,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		leases: dependencies.Entries.NewUploadLeases(commitContext), duplicates: newDuplicateCounter(n.Mux, dependencies.Views),
 		sharedEncoder: newPackEncoder(config.CompressPacks), overflowEncoders: newEncoderPool(config.CompressPacks),
 		finder: lookup.NewFinder(dependencies.Catalog, dependencies.Objects, n.Logger), outages: &dedupclient.OutageTracker{},
+		wrappingKeys: n.Credentials.DeriveKeys(clusterview.RedactionKeyPurpose),
 	}
 	payload.ClaimRecord.Handle(n.Mux, w.claimRecord)
 	payload.ClaimBatch.Handle(n.Mux, w.claimBatch)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -22,16 +23,36 @@ func (r *Replica) listLookupFiles(ctx context.Context, request *catalogclient.Lo
 	start, end := request.MinTime, min(request.MaxTime, catalogclient.MaxTime-1)+1
 	var list fileList
 	var deletions catalogclient.Deletions
+	var softDeletedRefs []fileRef
+	var softDeletedSections []sectionRef
+	isTooNew := func(section sectionRef) bool {
+		return section.manifest.Segments[section.item].OldestRevision > request.MaxRevision
+	}
 	sealed, err := r.loadSections(ctx, job, func() []sectionRef {
 		r.mutex.RLock()
 		defer r.mutex.RUnlock()
 		list, deletions = r.streams[request.Stream], r.deletions.selectDeletions(request.Stream, 0)
-		return slices.DeleteFunc(selectSections(r.sealed[request.Stream].sections, start, end), func(section sectionRef) bool {
-			return section.manifest.Segments[section.item].OldestRevision > request.MaxRevision
-		})
+		if request.IncludesSoftDeleted {
+			softDeletedRefs, softDeletedSections = r.selectSoftDeletedLocked(request.Stream, start, end)
+		}
+		return slices.DeleteFunc(selectSections(r.sealed[request.Stream].sections, start, end), isTooNew)
 	})
 	if err != nil {
 		return nil, err
+	}
+	// If such a manifest is replaced meanwhile, the read can fail, and the writer repeats the listing.
+	softDeletedChunks, err := r.loadSections(ctx, job, sync.OnceValue(func() []sectionRef { return slices.DeleteFunc(softDeletedSections, isTooNew) }))
+	if err != nil {
+		return nil, err
+	}
+	for _, chunk := range softDeletedChunks {
+		files = chunk.appendFiles(files, start, end, true)
+	}
+	for index := range softDeletedRefs {
+		files = append(files, softDeletedRefs[index].toFile())
+	}
+	for index := range files {
+		files[index].IsSoftDeleted = true
 	}
 	for _, chunk := range sealed {
 		files = chunk.appendFiles(files, start, end, true)
@@ -60,7 +81,7 @@ func (s *server) serveCoveredRecords(ctx context.Context, _ *struct{}) (*[]packm
 		return nil, err
 	}
 	return new(slices.DeleteFunc(s.replica.ListQuarantined(), func(record packmeta.QuarantinedRecord) bool {
-		return record.IsClaimDeferred() || record.IsWithheld() ||
+		return record.IsClaimDeferred() ||
 			!slices.ContainsFunc(s.replica.ListDeletions(record.Tenant), func(deletion packmeta.Entry) bool { return deletion.CoversRecord(&record) })
 	})), nil
 }

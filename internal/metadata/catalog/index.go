@@ -26,9 +26,15 @@ type Index struct {
 	entries [packmeta.TierCount]map[string]packmeta.Entry
 	streams map[packmeta.Stream]fileList
 	sealed  map[packmeta.Stream]sectionList
-	counts  catalogclient.Counts
+	// softDeleted has, by object, the entries with a soft-deleted segment of each stream.
+	softDeleted map[packmeta.Stream]map[string]packmeta.Entry
+	counts      catalogclient.Counts
 	// quarantinedCounts splits counts.Quarantined by tenant. The zero tenant has the records whose header is unreadable.
 	quarantinedCounts map[tenant.Ref]int
+	// deferredCounts splits counts.DeferredClaims by tenant.
+	deferredCounts map[tenant.Ref]int
+	// replaySnapshots has the last snapshot that has removed a quarantined record of a tenant. An older one may lack its events.
+	replaySnapshots map[tenant.Ref]int64
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
 	commits      map[packmeta.Stream][]fileRef
 	commitsFloor int64
@@ -56,12 +62,15 @@ func NewIndex() *Index {
 		commits: map[packmeta.Stream][]fileRef{},
 		changed: make(chan struct{}),
 
+		softDeleted:       map[packmeta.Stream]map[string]packmeta.Entry{},
 		returnRevisions:   map[packmeta.Stream]int64{},
 		epochs:            newTableEpochs(0),
 		deletions:         deletionSet{},
 		recentDeletions:   deletionSet{},
 		locationLists:     map[string][]string{},
 		quarantinedCounts: map[tenant.Ref]int{},
+		deferredCounts:    map[tenant.Ref]int{},
+		replaySnapshots:   map[tenant.Ref]int64{},
 	}
 	for tier := range index.entries {
 		index.entries[tier] = map[string]packmeta.Entry{}
@@ -96,8 +105,9 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
+	x.deferredCounts = fresh.deferredCounts
 	x.sealed, x.returnRevisions, x.epochs = fresh.sealed, fresh.returnRevisions, newTableEpochs(scan.Snapshot)
-	x.deletions, x.recentDeletions = fresh.deletions, fresh.recentDeletions
+	x.deletions, x.recentDeletions, x.softDeleted = fresh.deletions, fresh.recentDeletions, fresh.softDeleted
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
@@ -113,7 +123,7 @@ func (x *Index) Apply(update *packmeta.EntryUpdate) {
 		old, exists := x.getEntryLocked(change.Object)
 		switch {
 		case exists:
-			x.changeEntryLocked(old, change, edits)
+			x.changeEntryLocked(old, change, snapshot, edits)
 		case change.Pack != nil:
 			entry := packmeta.NewEntry(change.Pack, change.Revision)
 			x.addEntryLocked(entry, func(stream packmeta.Stream, ref fileRef) {
@@ -184,6 +194,7 @@ func (x *Index) addEntryLocked(entry packmeta.Entry, addFile func(packmeta.Strea
 	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
 	x.addSectionsLocked(entry)
+	x.addSoftDeletedLocked(entry)
 	x.deletions.putEntry(entry)
 	for item, segment := range entry.LiveSegments {
 		addFile(segment.Stream(), newFileRef(entry, segment))
@@ -202,10 +213,11 @@ func (x *Index) countQuarantinedLocked(record *packmeta.QuarantinedRecord, delta
 	x.counts.Quarantined += delta
 	if record.IsClaimDeferred() {
 		x.counts.DeferredClaims += delta
+		x.deferredCounts[record.Tenant] += delta
 	}
 }
 
-func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChange, edits map[packmeta.Stream][]fileEdit) {
+func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChange, snapshot int64, edits map[packmeta.Stream][]fileEdit) {
 	updated := old
 	if change.Pack != nil {
 		// The segments are unchanged, and keeping them keeps the identity of each fileRef.
@@ -230,16 +242,19 @@ func (x *Index) changeEntryLocked(old packmeta.Entry, change packmeta.EntryChang
 	for item, record := range old.LiveQuarantined {
 		if change.IsDeleted || updated.Removed.Contains(item) {
 			x.countQuarantinedLocked(record, -1)
+			x.replaySnapshots[record.Tenant] = snapshot
 		}
 	}
 	if change.IsDeleted || updated.Tier != old.Tier {
 		delete(x.entries[old.Tier], old.Object)
 	}
 	x.deletions.removeEntry(old)
+	x.removeSoftDeletedLocked(old)
 	if x.removeSectionsLocked(old); !change.IsDeleted {
 		x.deletions.putEntry(updated)
 		x.entries[updated.Tier][updated.Object] = updated
 		x.addSectionsLocked(updated)
+		x.addSoftDeletedLocked(updated)
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *server) getLag(request *catalogclient.ListRequest, selected selection) 
 	if request.LagSnapshot != 0 {
 		snapshot = min(snapshot, request.LagSnapshot)
 	}
-	if lag, isKnown := s.freshness.GetLag(request.Tenant.ID, snapshot); isKnown && !selected.hasQuarantined {
+	if lag, isKnown := s.freshness.GetLag(request.Tenant.ID, snapshot); isKnown && !selected.hasQuarantined && snapshot >= selected.replaySnapshot {
 		return &lag
 	}
 	return nil
@@ -66,7 +66,7 @@ func (s *server) serveCommitWait(ctx context.Context, owner *tenant.Ref) (*catal
 	return &catalogclient.Version{Snapshot: selected.header.Snapshot}, nil
 }
 
-// waitForCommits returns a selection in which each acknowledged record of owner is stored or quarantined.
+// waitForCommits returns a selection in which each acknowledged record of owner is stored, or quarantined for another reason than a deferred claim.
 func (s *server) waitForCommits(ctx context.Context, owner *tenant.Ref) (*selection, error) {
 	defer s.ingestWaits.addCount(*owner, -1)
 	if s.ingestWaits.addCount(*owner, 1) > maxIngestWaits {
@@ -81,16 +81,20 @@ func (s *server) waitForCommits(ctx context.Context, owner *tenant.Ref) (*select
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "the acknowledged events are not known to be visible after %v (wait_for_ingest): %v", catalogclient.IngestWaitTimeout, err)
 	}
-	return new(s.waitForDeferredClaims(ctx, *owner)), nil
+	return s.waitForDeferredClaims(ctx, *owner)
 }
 
-// waitForDeferredClaims returns the first selection in which no record of owner can have a deferred claim, or the last before ctx ends.
-func (s *server) waitForDeferredClaims(ctx context.Context, owner tenant.Ref) selection {
+// waitForDeferredClaims returns the first selection in which no record of owner has a deferred claim. Later records count too, since an
+// earlier one can have lost its events to them.
+func (s *server) waitForDeferredClaims(ctx context.Context, owner tenant.Ref) (*selection, error) {
 	for {
-		deferredCount := s.replica.GetCounts().DeferredClaims
 		selected := s.replica.selectFiles(&catalogclient.ListRequest{Tenant: owner})
-		if deferredCount == 0 || !selected.hasQuarantined || s.replica.WaitForSnapshot(ctx, selected.header.Snapshot+1) != nil {
-			return selected
+		if !selected.hasDeferred {
+			return &selected, nil
+		}
+		if s.replica.WaitForSnapshot(ctx, selected.header.Snapshot+1) != nil {
+			return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible,
+				"an acknowledged request is still quarantined after %v, because a writer could not deduplicate it in time, and no compactor has stored it since (wait_for_ingest)", catalogclient.IngestWaitTimeout)
 		}
 	}
 }

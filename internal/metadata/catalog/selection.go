@@ -22,6 +22,10 @@ type selection struct {
 	isReplayPending bool
 	// hasQuarantined reports that the snapshot has a quarantined record that is, or may be, the tenant's.
 	hasQuarantined bool
+	// hasDeferred reports that the claim of such a record is deferred.
+	hasDeferred bool
+	// replaySnapshot is the last one that has removed such a record, or 0.
+	replaySnapshot int64
 }
 
 func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
@@ -46,6 +50,7 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	return selection{
 		header: header, chunks: files.selectChunks(request.Start, request.End, false), sections: sealed.sections,
 		isReplayPending: x.isReplayPending, hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
+		hasDeferred: x.deferredCounts[request.Tenant] > 0, replaySnapshot: x.replaySnapshots[request.Tenant],
 	}
 }
 

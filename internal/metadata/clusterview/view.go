@@ -61,7 +61,8 @@ type View struct {
 	Losses        []Loss
 	PayloadEpochs PayloadEpochs
 	// ClaimFences maps a claim shard to the ID of its last abandoned partition. Its log starts after that one.
-	ClaimFences map[int]uint32
+	ClaimFences  map[int]uint32
+	RedactionKey RedactionKey
 
 	tenants *btree.BTreeG[tenantItem]
 	keys    *btree.BTreeG[keyItem]
@@ -101,6 +102,7 @@ type ViewContents struct {
 	Losses                       []Loss          `json:"losses,omitempty"`
 	PayloadEpochs                PayloadEpochs   `json:"payload_epochs,omitzero"`
 	ClaimFences                  map[int]uint32  `json:"claim_fences,omitempty"`
+	RedactionKey                 RedactionKey    `json:"redaction_key,omitzero"`
 }
 
 // NewView builds a view from contents, which the caller must not modify afterwards.
@@ -127,6 +129,7 @@ func NewView(contents ViewContents) *View {
 		Losses:                       contents.Losses,
 		PayloadEpochs:                contents.PayloadEpochs,
 		ClaimFences:                  contents.ClaimFences,
+		RedactionKey:                 contents.RedactionKey,
 
 		tenants: btree.NewG(viewTreeDegree, func(a, b tenantItem) bool { return a.id < b.id }),
 		keys:    btree.NewG(viewTreeDegree, func(a, b keyItem) bool { return bytes.Compare(a.hash[:], b.hash[:]) < 0 }),
@@ -163,6 +166,7 @@ func (v *View) GetContentsWithoutTenants() ViewContents {
 		Losses:                       v.Losses,
 		PayloadEpochs:                v.PayloadEpochs,
 		ClaimFences:                  v.ClaimFences,
+		RedactionKey:                 v.RedactionKey,
 	}
 }
 

@@ -38,12 +38,19 @@ type ClaimHorizon struct {
 	LossRevision int64 `json:"-"`
 	// DeletionRevision is that of the last deletion of any tenant's events. A view that includes it says whose events may be deleted.
 	DeletionRevision int64 `json:"-"`
+	// RedactionKeyRevision is that of the last change of [clusterview.View.RedactionKey].
+	RedactionKeyRevision int64 `json:"-"`
 }
 
 // MayHaveExpired reports whether the claim of a request that was first sent at sentTime, in Unix nanoseconds, may have expired.
 // The sender's clock may be ahead of the controller's by half of the window.
 func (h ClaimHorizon) MayHaveExpired(sentTime int64) bool {
-	return h.ExpiryRevision > 0 && time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window/2))
+	return h.ExpiryRevision > 0 && sentTime <= h.GetLastExpiredTime()
+}
+
+// GetLastExpiredTime returns the latest argument for which MayHaveExpired is true. REQUIRES: h.ExpiryRevision > 0.
+func (h ClaimHorizon) GetLastExpiredTime() int64 {
+	return int64(h.ExpiredUntil.Add(h.Window/2 - 1).Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.
 }
 
 // GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request in
@@ -108,7 +115,9 @@ func (l *Leadership) InitializeClaimHorizon(ctx context.Context, now time.Time, 
 
 // ReadClaimHorizon returns the current horizon.
 func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHorizon, err error) {
-	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(schema.LossesKey), clientv3.OpGet(lastEventDeletionKey)}, nil)
+	response, err := c.etcd.RunTransaction(ctx, nil, []clientv3.Op{
+		clientv3.OpGet(claimHorizonKey), clientv3.OpGet(schema.LossesKey), clientv3.OpGet(lastEventDeletionKey), clientv3.OpGet(redactionKeyKey, clientv3.WithKeysOnly()),
+	}, nil)
 	if err != nil {
 		return horizon, fmt.Errorf("read the claim horizon: %w", err)
 	}
@@ -121,6 +130,7 @@ func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHori
 		}
 	}
 	horizon.DeletionRevision = etcdclient.GetFirstResult(response, 2).GetModRevision()
+	horizon.RedactionKeyRevision = etcdclient.GetFirstResult(response, 3).GetModRevision()
 	storedLosses := etcdclient.GetFirstResult(response, 1)
 	losses, err := schema.DecodeLosses(storedLosses)
 	// The loss of a data partition counts too: it reuses offsets, so a retry can have the location in the claim of its stored copy.

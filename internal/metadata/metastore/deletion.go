@@ -96,8 +96,9 @@ func (c RecordStore) CountPendingDeletions(ctx context.Context, owner tenant.Ref
 }
 
 // CreateDeletionRecord stores record unless its ID exists with the same or a later Snapshot, and with it raises
-// [tenant.Tenant.DeletionSnapshot]. It is allowed in a full store, since a deletion frees space.
-func (l *Leadership) CreateDeletionRecord(ctx context.Context, record DeletionRecord) error {
+// [tenant.Tenant.DeletionSnapshot]. maxCoveredTime is at least the _time of each row that it covers in a file. It is allowed in a full store,
+// since a deletion frees space.
+func (l *Leadership) CreateDeletionRecord(ctx context.Context, record DeletionRecord, maxCoveredTime int64) error {
 	pendingKey, erasedKey := formatDeletionKeys(record.Tenant, record.ID)
 	tenantKey := schema.TenantPrefix + record.Tenant.ID
 	_, err := l.updateKeys(ctx, []string{pendingKey, erasedKey, tenantKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
@@ -113,13 +114,33 @@ func (l *Leadership) CreateDeletionRecord(ctx context.Context, record DeletionRe
 		}
 		value, err := planTenantRewrite(current[tenantKey])
 		value.DeletionSnapshot = max(value.DeletionSnapshot, record.Snapshot)
-		value.MaxDeletedTime, value.LastDeletionTime = max(value.MaxDeletedTime, record.MaxTime), max(value.LastDeletionTime, record.CreatedAt.UnixNano())
+		// A deletion without an end must not make writers look up every later event. A replay records the later rows that it erases.
+		maxDeletedTime := min(record.MaxTime, max(maxCoveredTime, record.CreatedAt.UnixNano()))
+		value.MaxDeletedTime, value.LastDeletionTime = max(value.MaxDeletedTime, maxDeletedTime), max(value.LastDeletionTime, record.CreatedAt.UnixNano())
 		operations := append(current.PlanPut(tenantKey, schema.EncodeValue(value)),
 			clientv3.OpPut(pendingKey, schema.EncodeValue(record)), clientv3.OpPut(lastEventDeletionKey, schema.EncodeValue(struct{}{})))
 		if current[erasedKey] != nil {
 			operations = append(operations, clientv3.OpDelete(erasedKey))
 		}
 		return operations, err
+	})
+	return err
+}
+
+// RecordErasedReplay makes writers search all files of owner for the erased events up to maxTime, in Unix nanoseconds. It precedes the commit
+// of a replay that has erased rows, whose file is newer than their deletion.
+func (c TenantStore) RecordErasedReplay(ctx context.Context, owner tenant.Ref, maxTime int64) error {
+	tenantKey := schema.TenantPrefix + owner.ID
+	_, err := c.etcd.UpdateSmallKeys(ctx, []string{tenantKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[tenantKey] == nil {
+			return nil, nil
+		}
+		if stored, err := decodeTenant(current[tenantKey]); err != nil || stored.Ref() != owner || maxTime <= min(stored.MaxDeletedTime, stored.LastDeletionTime) {
+			return nil, err
+		}
+		value, err := planTenantRewrite(current[tenantKey])
+		value.MaxDeletedTime, value.LastDeletionTime = max(value.MaxDeletedTime, maxTime), max(value.LastDeletionTime, maxTime)
+		return []clientv3.Op{clientv3.OpPut(tenantKey, schema.EncodeValue(value)), clientv3.OpPut(lastEventDeletionKey, schema.EncodeValue(struct{}{}))}, err
 	})
 	return err
 }

@@ -51,6 +51,8 @@ func applyConfigurationChange(b clusterview.Builder, stored *mvccpb.KeyValue, is
 		b.View.Losses, err = schema.DecodeValue[[]clusterview.Loss](stored)
 	case key == payloadEpochKey && !isDeleted:
 		b.View.PayloadEpochs, err = decodePayloadEpochs(stored)
+	case key == redactionKeyKey && !isDeleted:
+		b.View.RedactionKey, err = schema.DecodeValue[clusterview.RedactionKey](stored)
 	case key == schema.HaltedKey:
 		if b.View.RollbackEvidence = ""; !isDeleted {
 			b.View.RollbackEvidence, err = schema.DecodeValue[string](stored)

@@ -53,19 +53,18 @@ func (b *Batch) findContentKeyRows(excludedRows RowSet) (keyRows, uidRows RowSet
 }
 
 // CountContentKeys returns the number of keys of a record with [ContentKeyField] whose [Header.UntimedRows] is excludedRows.
-// It does not count the rows that have an ID in eventIDField.
-func (b *Batch) CountContentKeys(identity Identity, excludedRows RowSet, eventIDField string) int {
+// It does not count the rows that have an ID in eventIDField. anchoredCount of the keys include the record's earliest events.
+func (b *Batch) CountContentKeys(identity Identity, excludedRows RowSet, eventIDField string) (keyCount, anchoredCount int) {
 	keyRows := excludedRows.Invert(b.RowCount)
+	unanchoredRows := keyRows
 	if identity == IdentityContent {
-		keyRows, _, _ = b.findContentKeyRows(excludedRows)
+		keyRows, unanchoredRows, _ = b.findContentKeyRows(excludedRows)
 	}
-	keyCount := keyRows.CountRows()
-	for column, index := range b.iterateEventIDs(eventIDField) {
-		if keyRows.Contains(int(column.Rows[index])) {
-			keyCount--
-		}
+	if idRows := b.findEventIDRows(eventIDField); len(idRows) > 0 {
+		keyRows = keyRows.Intersect(idRows.Invert(b.RowCount))
 	}
-	return keyCount
+	keyCount = keyRows.CountRows()
+	return keyCount, keyCount - keyRows.Intersect(unanchoredRows).CountRows()
 }
 
 // appendKeysOfRowsWithoutID appends the keys for [Header.HasContentKeys]. The rows with an ID remain part of the anchor.

@@ -103,7 +103,8 @@ func TestEventKeysDependOnValuesAndNotOnTheirEncoding(t *testing.T) {
 			}
 		}
 		keys := computeRowKeys(t, contentHeader, events)
-		require.Equal(t, len(events), FromEvents(events).CountContentKeys(IdentityContent, nil, ""))
+		keyCount, _ := FromEvents(events).CountContentKeys(IdentityContent, nil, "")
+		require.Equal(t, len(events), keyCount)
 		require.Equal(t, len(events)+len(rows), countDistinctKeys(keys, computeRowKeys(t, contentHeader, mutated)), "iteration %d: changed events", iteration)
 		require.Equal(t, len(events)+len(rows), countDistinctKeys(keys, computeRowKeys(t, contentHeader, slices.Concat(regrouped, events))), "iteration %d: repeats", iteration)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -20,99 +21,181 @@ func (h *Header) mayBeRegrouped() bool {
 	return isPresent
 }
 
-// MayRepeatEvents reports whether [Record.ListErasureQueries] can return a query.
+// MayRepeatEvents reports whether the sender allows that events of the record are those of another request.
 func (h *Header) MayRepeatEvents() bool { return h.EventIDField != "" || h.mayBeRegrouped() }
 
-// FindMinTime returns the earliest _time in record, without decompressing it. It is math.MaxInt64 if there are no rows.
-func FindMinTime(record []byte) (int64, error) {
+// HasIDs reports whether events of the record can be among those of [Batch.ListIDFingerprints].
+func (h *Header) HasIDs() bool {
+	return h.EventIDField != "" && keyScheme{h.EventIDField, h.GetIdentity()}.isID()
+}
+
+// FindTimeRange returns the earliest and the latest _time in record, without decompressing it. If there are no rows, minTime is above maxTime.
+func FindTimeRange(record []byte) (minTime, maxTime int64, err error) {
 	header, stored, err := decodeEnvelope(record)
 	if err != nil || record[0] == 1 { // Version 1 has its times in the main section.
-		return math.MinInt64, err
+		return math.MinInt64, math.MaxInt64, err
 	}
 	packed := &reader{data: stored.packed}
 	times := packed.readTimes(nil, header.RowCount, int64(packed.readUvarint()))
 	if packed.hasFailed {
-		return 0, fmt.Errorf("%w: invalid times", ErrCorruptRecord)
+		return 0, 0, fmt.Errorf("%w: invalid times", ErrCorruptRecord)
 	} else if len(times) == 0 {
-		return math.MaxInt64, nil
+		return math.MaxInt64, math.MinInt64, nil
 	}
-	return slices.Min(times), nil
+	return slices.Min(times), slices.Max(times), nil
 }
 
 func newErasedContentFingerprint(contentHash xxh3.Uint128, unixNanos int64) Fingerprint {
 	return Fingerprint{eventIdentity{erasedContentCode, contentHash, unixNanos}.computeFingerprintID(), unixNanos}
 }
 
+// newErasedSentHashFingerprint takes a value of [SentHashName].
+func newErasedSentHashFingerprint(sentHash uint64, unixNanos int64) Fingerprint {
+	return Fingerprint{eventIdentity{erasedSentHashCode, xxh3.Uint128{Lo: sentHash}, unixNanos}.computeFingerprintID(), unixNanos}
+}
+
 // ListErasedFingerprints returns the fingerprints that replace the rows of b when they are erased: one for each event key, and one for the
-// time and all fields of each row.
+// time and all fields that each row was sent with.
 func (b *Batch) ListErasedFingerprints() []Fingerprint {
-	fingerprints, hashes := b.ListRowFingerprints(), wholeEventScheme.hashRows(b)
-	for row, hash := range hashes {
-		fingerprints = append(fingerprints, newErasedContentFingerprint(hash, b.Times[row]))
+	fingerprints, hashes, sentHashes := b.ListRowFingerprints(), wholeEventScheme.hashRows(b), b.findHiddenColumn(SentHashName)
+	var changedRows RowSet
+	for index, row := range sentHashes.Rows {
+		changedRows.Add(int(row))
+		fingerprints = append(fingerprints, newErasedSentHashFingerprint(uint64(sentHashes.Ints[index]), b.Times[row]))
+	}
+	addContent := func(row int, unixNanos int64) {
+		if !changedRows.Contains(row) {
+			fingerprints = append(fingerprints, newErasedContentFingerprint(hashes[row], unixNanos))
+		}
+	}
+	for row, unixNanos := range b.Times {
+		addContent(row, unixNanos)
 	}
 	keyTimes := b.findHiddenColumn(KeyTimeName)
 	for index, row := range keyTimes.Rows {
-		fingerprints = append(fingerprints, newErasedContentFingerprint(hashes[row], keyTimes.Ints[index]))
+		addContent(int(row), keyTimes.Ints[index])
 	}
 	return fingerprints
 }
 
-// ErasureBounds limits the search for erased copies. All are inclusive, in Unix nanoseconds.
-type ErasureBounds struct {
-	// MaxTime is the latest _time of an erased row.
-	MaxTime int64
-	// MinIDTime and MaxIDTime bound the receipt time of an earlier attempt of an event that has an ID and no time. Without HasIDTimes,
-	// such an event is not searched.
+// CopyBounds limits the search for the fingerprints of a record's events. The times are Unix nanoseconds, and math.MinInt64 selects no event.
+type CopyBounds struct {
+	// MaxErasedTime is the latest _time of an erased row.
+	MaxErasedTime int64
+	// MaxExpiredTime is the latest _time of an event whose ID may be stored without a claim.
+	MaxExpiredTime int64
+	// MaxUnhashedTime is the latest _time of a redacted row that may have no [SentHashName]. Only its stored fields can show its retry.
+	MaxUnhashedTime int64
+	// MinIDTime and MaxIDTime inclusively bound the receipt time of an erased attempt of an event that has an ID and no time. Without
+	// HasIDTimes, such an event is not searched.
 	MinIDTime, MaxIDTime int64
 	HasIDTimes           bool
+	// IsRetry means that an earlier attempt of the whole request is stored, so no event is new.
+	IsRetry bool
 }
 
-// ListErasureQueries returns the fingerprints that show that an event of r was erased, and the row of each.
+// CopyQuery asks for a fingerprint which shows that an earlier copy of the event in Row is stored or erased.
+type CopyQuery struct {
+	FingerprintQuery
+	Row int
+	// ProvesErasure means that only an erased row leaves the fingerprint.
+	ProvesErasure bool
+}
+
+// copyQueryBuilder collects the result of [Record.ListCopyQueries].
+type copyQueryBuilder struct {
+	*Record
+	CopyBounds
+	tenantCipher hashCipher
+	// The hashes are computed at their first use.
+	getSentHashes   func() ([]xxh3.Uint128, RowSet)
+	getStoredHashes func() []xxh3.Uint128
+	queries         []CopyQuery
+}
+
+// ListCopyQueries returns the queries for the events of r within bounds.
 //
-// An event without a key counts only in a request that may be regrouped. In any other, the sender has declared it to be new.
-func (r *Record) ListErasureQueries(bounds ErasureBounds) (queries []FingerprintQuery, rows []int) {
-	add := func(row int, query FingerprintQuery) {
-		if query.MinAnchorTime <= bounds.MaxTime {
-			queries, rows = append(queries, query), append(rows, row)
-		}
+// Invariant: an event is compared only as it was sent, by its key or by its time and all fields, except up to bounds.MaxUnhashedTime. An
+// event without a key counts only in a retry, or in a request that may be regrouped. In any other, the sender has declared it to be new.
+func (r *Record) ListCopyQueries(bounds CopyBounds) []CopyQuery {
+	b := copyQueryBuilder{
+		Record: r, CopyBounds: bounds, tenantCipher: r.newHashCipher(r.RedactionKey),
+		getSentHashes: sync.OnceValues(r.hashSentRows), getStoredHashes: sync.OnceValue(func() []xxh3.Uint128 { return wholeEventScheme.hashRows(&r.Batch) }),
 	}
-	addContent := func(row int, contentHash xxh3.Uint128, unixNanos int64) {
-		add(row, FingerprintQuery{newErasedContentFingerprint(contentHash, unixNanos).ID, unixNanos, unixNanos})
-	}
-	contentHashes := wholeEventScheme.hashRows(&r.Batch)
 	var keyedRows RowSet
 	for _, event := range r.describeKeyedEvents() {
 		if event.row == droppedRow {
 			continue
 		}
-		keyedRows.Add(event.row)
-		code := event.scheme.computeCode()
-		if event.unixNanos == r.ReceiptTime {
-			if bounds.HasIDTimes {
-				add(event.row, FingerprintQuery{newEventIdentity(code|untimedFlag, event.hash, 0).computeFingerprintID(), bounds.MinIDTime, bounds.MaxIDTime})
-				add(event.row, FingerprintQuery{r.computeKeyIdentity(event).computeFingerprintID(), bounds.MinIDTime, bounds.MaxIDTime})
-			}
-			continue
-		}
-		add(event.row, FingerprintQuery{r.computeKeyIdentity(event).computeFingerprintID(), event.keyTime, event.keyTime})
-		for _, unixNanos := range slices.Compact([]int64{event.unixNanos, event.keyTime}) {
-			if event.scheme == wholeEventScheme { // event.hash is from before the rules. Distinct events can be equal after redaction.
-				addContent(event.row, event.hash, unixNanos)
-				continue
-			}
-			// A content key has no such query: a stored row can have that fingerprint too, and another request an equal event.
-			add(event.row, FingerprintQuery{newEventIdentity(code, event.hash, unixNanos).computeFingerprintID(), unixNanos, unixNanos})
-			if !event.isAltered { // A row whose ID is redacted can equal that of another ID.
-				addContent(event.row, contentHashes[event.row], unixNanos)
-			}
+		if keyedRows.Add(event.row); event.unixNanos != r.ReceiptTime {
+			b.addTimedEvent(event)
+		} else if bounds.HasIDTimes && bounds.MinIDTime <= bounds.MaxErasedTime {
+			b.addIdentity(event.row, newEventIdentity(event.scheme.computeCode()|untimedFlag, event.hash, 0), bounds.MinIDTime, bounds.MaxIDTime, true)
+			b.addKey(event, bounds.MinIDTime, bounds.MaxIDTime)
 		}
 	}
-	if r.mayBeRegrouped() {
+	if r.mayBeRegrouped() || bounds.IsRetry {
 		for row, unixNanos := range r.Batch.Times {
-			if unixNanos != r.ReceiptTime && !keyedRows.Contains(row) {
-				addContent(row, contentHashes[row], unixNanos)
+			if unixNanos != r.ReceiptTime && !keyedRows.Contains(row) && unixNanos <= bounds.MaxErasedTime {
+				b.addRowContent(row, unixNanos)
 			}
 		}
 	}
-	return queries, rows
+	return b.queries
+}
+
+func (b *copyQueryBuilder) addTimedEvent(event keyedEvent) {
+	maxTime := b.MaxErasedTime
+	if event.scheme.isID() {
+		maxTime = max(maxTime, b.MaxExpiredTime)
+	}
+	if event.keyTime <= maxTime {
+		b.addKey(event, event.keyTime, event.keyTime)
+	}
+	for _, unixNanos := range slices.Compact([]int64{event.unixNanos, event.keyTime}) {
+		// A content key has no such query: a stored row can have that fingerprint too, and another request an equal event.
+		if event.scheme != wholeEventScheme && unixNanos <= maxTime {
+			b.addIdentity(event.row, newEventIdentity(event.scheme.computeCode(), event.hash, unixNanos), unixNanos, unixNanos, false)
+		}
+		switch {
+		case unixNanos > b.MaxErasedTime:
+		case event.scheme == wholeEventScheme:
+			b.addContent(event.row, event.hash, unixNanos)
+		case !event.isAltered:
+			b.addRowContent(event.row, unixNanos)
+		case b.isEncrypted(): // The stored fields prove nothing, since a row whose ID is redacted can equal that of another ID.
+			sentHashes, _ := b.getSentHashes()
+			b.addContent(event.row, sentHashes[event.row], unixNanos)
+		}
+	}
+}
+
+func (b *copyQueryBuilder) addIdentity(row int, identity eventIdentity, minTime, maxTime int64, provesErasure bool) {
+	b.queries = append(b.queries, CopyQuery{FingerprintQuery{identity.computeFingerprintID(), minTime, maxTime}, row, provesErasure})
+}
+
+// addKey asks for the fingerprint that the key of event leaves if a rule alters its fields.
+func (b *copyQueryBuilder) addKey(event keyedEvent, minTime, maxTime int64) {
+	identities := b.listKeyIdentities(event, b.tenantCipher)
+	for _, identity := range slices.Compact(identities[:]) {
+		b.addIdentity(event.row, identity, minTime, maxTime, false)
+	}
+}
+
+func (b *copyQueryBuilder) addErasedFingerprint(row int, fingerprint Fingerprint) {
+	b.queries = append(b.queries, CopyQuery{FingerprintQuery{fingerprint.ID, fingerprint.AnchorTime, fingerprint.AnchorTime}, row, true})
+}
+
+// addContent asks for an erased row that was sent with the fields of sentHash, whether or not a rule has changed it.
+func (b *copyQueryBuilder) addContent(row int, sentHash xxh3.Uint128, unixNanos int64) {
+	if b.addErasedFingerprint(row, newErasedContentFingerprint(sentHash, unixNanos)); b.tenantCipher.hasKey() {
+		b.addErasedFingerprint(row, newErasedSentHashFingerprint(b.tenantCipher.encryptHash(sentHash, unixNanos).Lo, unixNanos))
+	}
+}
+
+func (b *copyQueryBuilder) addRowContent(row int, unixNanos int64) {
+	sentHashes, changedRows := b.getSentHashes()
+	if b.addContent(row, sentHashes[row], unixNanos); changedRows.Contains(row) && unixNanos <= b.MaxUnhashedTime {
+		b.addErasedFingerprint(row, newErasedContentFingerprint(b.getStoredHashes()[row], unixNanos))
+	}
 }

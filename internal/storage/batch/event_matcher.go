@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 )
 
 // ReceiptBounds says which rows can be a copy of an event without a time of its own. All are inclusive receipt times in Unix nanoseconds.
@@ -47,8 +45,8 @@ type MatchedEvents []matchedEvent
 type matchedEvent struct {
 	// row can be droppedRow.
 	row int
-	// keyPatternIndex is the pattern that only a fingerprint of the event's key matches.
-	keyPatternIndex int
+	// keyPatternIndexes are the patterns that only a fingerprint of the event's key matches. They may be equal.
+	keyPatternIndexes [2]int
 	// patternIndexes are alternatives, and may be equal.
 	patternIndexes [2]int
 	// occurrence is the number of earlier equal events in the record that count as different ones.
@@ -67,23 +65,27 @@ func (m *EventMatcher) AddRecord(r *Record, bounds ReceiptBounds) (events Matche
 			m.schemes = append(m.schemes, scheme)
 		}
 	}
-	occurrenceCounts, getContentHashes := map[int]int{}, sync.OnceValue(func() []xxh3.Uint128 { return wholeEventScheme.hashRows(&r.Batch) })
+	occurrenceCounts, getSentHashes, tenantCipher := map[int]int{}, sync.OnceValues(r.hashSentRows), r.newHashCipher(r.RedactionKey)
 	for _, sent := range r.describeKeyedEvents() {
 		addScheme(sent.scheme)
 		event, code := matchedEvent{row: sent.row, needsAnchor: sent.needsAnchor, isInAnchor: sent.isInAnchor}, sent.scheme.computeCode()
+		minKeyTime, maxKeyTime := sent.keyTime, sent.keyTime
 		if sent.unixNanos == r.ReceiptTime {
 			m.hasUntimed, m.minUntimedTime = true, min(m.minUntimedTime, bounds.MinTime)
 			index := m.addPattern(eventIdentity{code: code | untimedFlag, hash: sent.hash}, bounds.MinIDTime, bounds.MaxIDTime)
-			event.patternIndexes, event.keyPatternIndex = [2]int{index, index}, m.addPattern(r.computeKeyIdentity(sent), bounds.MinIDTime, bounds.MaxIDTime)
-			if !sent.isAltered && sent.row != droppedRow {
+			event.patternIndexes, minKeyTime, maxKeyTime = [2]int{index, index}, bounds.MinIDTime, bounds.MaxIDTime
+			if !sent.hasRemovedValue() {
 				addScheme(wholeEventScheme)
-				event.patternIndexes[0] = m.addPattern(eventIdentity{code: untimedContentCode, hash: getContentHashes()[sent.row]}, bounds.MinTime, math.MaxInt64)
+				sentHashes, _ := getSentHashes()
+				event.patternIndexes[0] = m.addPattern(eventIdentity{code: untimedContentCode, hash: sentHashes[sent.row]}, bounds.MinTime, math.MaxInt64)
 			}
 		} else {
 			for index, rowTime := range [2]int64{sent.unixNanos, sent.keyTime} {
 				event.patternIndexes[index] = m.addPattern(eventIdentity{code, sent.hash, rowTime}, rowTime, rowTime)
 			}
-			event.keyPatternIndex = m.addPattern(r.computeKeyIdentity(sent), sent.keyTime, sent.keyTime)
+		}
+		for index, identity := range r.listKeyIdentities(sent, tenantCipher) {
+			event.keyPatternIndexes[index] = m.addPattern(identity, minKeyTime, maxKeyTime)
 		}
 		if sent.scheme == wholeEventScheme {
 			event.occurrence = occurrenceCounts[event.patternIndexes[0]]
@@ -155,9 +157,21 @@ func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 			counts[index]++
 		}
 	}
+	changedRows := rows.findHiddenColumn(SentHashName).Rows
+	// showsSentFields is false if a rule may have changed the fields of the scheme with code in row.
+	showsSentFields := func(row uint32, code int64) bool {
+		if _, isChanged := slices.BinarySearch(changedRows, row); !isChanged {
+			return true
+		}
+		index, hasKey := slices.BinarySearch(codes.Rows, row)
+		return hasKey && codes.Ints[index] == code
+	}
 	for _, scheme := range m.schemes {
 		code, hashes := scheme.computeCode(), scheme.hashRows(rows)
 		for row, hash := range hashes {
+			if !showsSentFields(uint32(row), code) {
+				continue
+			}
 			if countRow(row, eventIdentity{code, hash, rows.Times[row]}); scheme == wholeEventScheme && m.hasUntimed {
 				countRow(row, eventIdentity{code: untimedContentCode, hash: hash})
 			}
@@ -175,12 +189,15 @@ func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 // FindStoredRows returns the rows of the record whose events have a match of their own in counts. Equal lines of different
 // requests are different events, so one that needs the anchor counts only if the whole anchor has matches, or its key has.
 func (e MatchedEvents) FindStoredRows(counts MatchCounts) (rows RowSet) {
+	hasKeyMatch := func(event matchedEvent) bool {
+		return counts[event.keyPatternIndexes[0]] > 0 || counts[event.keyPatternIndexes[1]] > 0
+	}
 	hasMatch := func(event matchedEvent) bool {
-		return counts[event.keyPatternIndex] > 0 || event.occurrence < max(counts[event.patternIndexes[0]], counts[event.patternIndexes[1]])
+		return hasKeyMatch(event) || event.occurrence < max(counts[event.patternIndexes[0]], counts[event.patternIndexes[1]])
 	}
 	isAnchorStored := !slices.ContainsFunc(e, func(event matchedEvent) bool { return event.isInAnchor && !hasMatch(event) })
 	for _, event := range e {
-		if event.row != droppedRow && hasMatch(event) && (isAnchorStored || !event.needsAnchor || counts[event.keyPatternIndex] > 0) {
+		if event.row != droppedRow && hasMatch(event) && (isAnchorStored || !event.needsAnchor || hasKeyMatch(event)) {
 			rows.Add(event.row)
 		}
 	}

@@ -15,8 +15,10 @@ const (
 	KeySchemeName = hiddenNamePrefix + "k"
 	// KeyTimeName is the [KeyTime] of a row that has one.
 	KeyTimeName = hiddenNamePrefix + "t"
+	// SentHashName is present in each timed row that a rule has changed. Its value is 64 bits of the encrypted field hash of the event as it was sent.
+	SentHashName = hiddenNamePrefix + "h"
 	// KeyColumnCount is the number of key columns.
-	KeyColumnCount = 2
+	KeyColumnCount = 3
 
 	// hiddenNamePrefix is not valid UTF-8, so no field's name has it.
 	hiddenNamePrefix = "\xff"
@@ -24,8 +26,9 @@ const (
 	untimedFlag = 1
 
 	// These codes occur only in fingerprints. Those of schemes are not negative.
-	eventKeyCode      = -2
-	erasedContentCode = -4
+	eventKeyCode       = -2
+	erasedContentCode  = -4
+	erasedSentHashCode = -6
 )
 
 // IsHiddenColumn reports whether name belongs to a column that Zorvane adds to the fields of events.
@@ -38,6 +41,9 @@ type keyScheme struct {
 }
 
 var wholeEventScheme = keyScheme{ContentKeyField, IdentityContent}
+
+// isID reports whether the sender has named the event, so that its time and key identify it at any age.
+func (s keyScheme) isID() bool { return s.field != ContentKeyField || s.identity == IdentityDocument }
 
 // computeCode returns an even number.
 func (s keyScheme) computeCode() int64 {
@@ -93,9 +99,18 @@ func (k *keyedRows) getScheme(row int) (scheme keyScheme, hasKey bool) {
 // AddKeyColumns returns the events of r with their key columns. The result shares the values of r.Batch. A record from before cluster
 // version 3 gets none, since an older node would take them for fields.
 func (r *Record) AddKeyColumns() *Batch {
-	if r.EventIDField == "" || len(r.Members) == 0 {
+	added := []Column{r.buildSentHashColumn()}
+	if r.EventIDField != "" && len(r.Members) > 0 {
+		added = r.appendSchemeColumns(added)
+	}
+	if added = slices.DeleteFunc(added, func(column Column) bool { return len(column.Rows) == 0 }); len(added) == 0 {
 		return &r.Batch
 	}
+	return &Batch{RowCount: r.Batch.RowCount, Times: r.Batch.Times, Columns: slices.Concat(r.Batch.Columns, added)}
+}
+
+// appendSchemeColumns appends the columns [KeySchemeName] and [KeyTimeName], which may be empty.
+func (r *Record) appendSchemeColumns(columns []Column) []Column {
 	keyed, rowCount := r.findKeyedRows(), r.Batch.RowCount
 	idCode, contentCode := keyed.idScheme.computeCode(), keyed.contentScheme.computeCode()
 	schemes := Column{Name: KeySchemeName, Kind: KindInt, Rows: make([]uint32, 0, rowCount), Ints: make([]int64, 0, rowCount)}
@@ -117,8 +132,7 @@ func (r *Record) AddKeyColumns() *Batch {
 			keyTimes.Rows, keyTimes.Ints = append(keyTimes.Rows, uint32(keyTime.Row)), append(keyTimes.Ints, keyTime.UnixNanos)
 		}
 	}
-	added := slices.DeleteFunc([]Column{schemes, keyTimes}, func(column Column) bool { return len(column.Rows) == 0 })
-	return &Batch{RowCount: rowCount, Times: r.Batch.Times, Columns: slices.Concat(r.Batch.Columns, added)}
+	return append(columns, schemes, keyTimes)
 }
 
 // findHiddenColumn returns an empty column if b has none with that name.
@@ -161,6 +175,18 @@ func (e eventIdentity) computeFingerprintID() RequestID {
 // ListRowFingerprints returns the fingerprint of each row that has a [KeySchemeName].
 func (b *Batch) ListRowFingerprints() []Fingerprint {
 	return b.listFingerprints(b.findHiddenColumn(KeySchemeName).Rows, func(_ int, row uint32) int64 { return b.Times[row] })
+}
+
+// ListIDFingerprints returns the fingerprint of each row that has a time and an ID. So a late retry is recognized without a read of rows.
+func (b *Batch) ListIDFingerprints() []Fingerprint {
+	codes, contentCode, spanCode := b.findHiddenColumn(KeySchemeName), wholeEventScheme.computeCode(), keyScheme{ContentKeyField, IdentitySpan}.computeCode()
+	var rows []uint32
+	for index, code := range codes.Ints {
+		if code&untimedFlag == 0 && code != contentCode && code != spanCode {
+			rows = append(rows, codes.Rows[index])
+		}
+	}
+	return b.listFingerprints(rows, func(_ int, row uint32) int64 { return b.Times[row] })
 }
 
 // ListKeyTimeFingerprints returns the fingerprint of each row that has a [KeyTimeName]. A retry that lacks the row's neighbors has only that time.

@@ -32,6 +32,12 @@ type keyedEvent struct {
 	isAltered bool
 }
 
+// hasRemovedValue reports whether e.hash can depend on a value that no row of the record has.
+func (e keyedEvent) hasRemovedValue() bool { return e.isAltered || e.row == droppedRow }
+
+// computeEventTweak returns the tweak of the hash of the event that starts at offset in the member with originalEventsTag.
+func (h *Header) computeEventTweak(offset int) int64 { return h.ReceiptTime + int64(offset) }
+
 // describeKeyedEvents returns the events of r that have keys, in the order of their request. It includes those of the anchor that a rule
 // has dropped, without their keys.
 func (r *Record) describeKeyedEvents() (events []keyedEvent) {
@@ -100,9 +106,10 @@ func appendOriginalEvent(dst []byte, event keyedEvent) []byte {
 
 // readOriginalEvents omits the keys, and the times of the events that have rows.
 func (r *Record) readOriginalEvents(encoded []byte, keyed *keyedRows) (events []keyedEvent) {
-	const hashBytes = 16
+	memberCipher := r.getMemberCipher()
 	for input := (reader{data: encoded}); input.remaining() > 0; {
-		row, flags, hash := input.readCount(r.Batch.RowCount)+droppedRow, input.readCount(2*isAlteredFlag-1), input.readBytes(hashBytes)
+		tweak := r.computeEventTweak(input.offset)
+		row, flags, hash := input.readCount(r.Batch.RowCount)+droppedRow, input.readCount(2*isAlteredFlag-1), input.readBytes(len(RequestID{}))
 		event := keyedEvent{row: row, scheme: keyed.idScheme, needsAnchor: flags&needsAnchorFlag != 0, isInAnchor: flags&isInAnchorFlag != 0, isAltered: flags&isAlteredFlag != 0}
 		if row == droppedRow {
 			event.unixNanos, event.keyTime = int64(input.readUvarint()), int64(input.readUvarint())
@@ -113,19 +120,27 @@ func (r *Record) readOriginalEvents(encoded []byte, keyed *keyedRows) (events []
 		if flags&hasContentKeyFlag != 0 {
 			event.scheme = keyed.contentScheme
 		}
-		event.hash = xxh3.Uint128{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
+		if event.hash = convertToHash(RequestID(hash)); event.hasRemovedValue() {
+			event.hash = memberCipher.decryptHash(event.hash, tweak)
+		}
 		events = append(events, event)
 	}
 	return events
 }
 
-// computeKeyIdentity returns the identity that stands for the key of event itself. No row has it.
-func (r *Record) computeKeyIdentity(event keyedEvent) eventIdentity {
+// computeKeyIdentity returns the identity that stands for the key of event itself, after encryption with keyCipher. No row has it.
+func (r *Record) computeKeyIdentity(event keyedEvent, keyCipher hashCipher) eventIdentity {
 	code := int64(eventKeyCode)
 	if event.unixNanos == r.ReceiptTime {
 		code |= untimedFlag
 	}
-	return newEventIdentity(code, xxh3.Uint128{Lo: binary.LittleEndian.Uint64(event.key[:]), Hi: binary.LittleEndian.Uint64(event.key[8:])}, event.keyTime)
+	return newEventIdentity(code, convertToHash(keyCipher.encryptID(event.key)), event.keyTime)
+}
+
+// listKeyIdentities returns the identities under which an earlier attempt can have stored the key of event: without a [RedactionKey], and
+// with that of tenantCipher. They are equal if it has none.
+func (r *Record) listKeyIdentities(event keyedEvent, tenantCipher hashCipher) [2]eventIdentity {
+	return [2]eventIdentity{r.computeKeyIdentity(event, hashCipher{}), r.computeKeyIdentity(event, tenantCipher)}
 }
 
 // ListKeyFingerprints returns a fingerprint of the key of each event whose row does not show that key, because a rule has altered it.
@@ -141,22 +156,24 @@ func (r *Record) listKeyFingerprints(omittedRows RowSet) (fingerprints []Fingerp
 	if _, hasAltered := r.Members.Get(originalEventsTag); !hasAltered {
 		return fingerprints
 	}
+	memberCipher := r.getMemberCipher() // Without a key, event.key is still encrypted.
 	for _, event := range r.describeKeyedEvents() {
 		if event.isAltered && event.row != droppedRow && !omittedRows.Contains(event.row) {
-			fingerprints = append(fingerprints, Fingerprint{r.computeKeyIdentity(event).computeFingerprintID(), event.keyTime})
+			fingerprints = append(fingerprints, Fingerprint{r.computeKeyIdentity(event, memberCipher).computeFingerprintID(), event.keyTime})
 		}
 	}
 	return fingerprints
 }
 
-// EncodeWithoutRows returns the record of the rows that are not in removed. Key columns and fingerprints replace its event keys.
+// EncodeWithoutRows returns the record of the rows that are not in removed. Key columns and fingerprints replace its event keys and
+// its hashes, so no later lookup compares its events.
 func (r *Record) EncodeWithoutRows(removed RowSet) []byte {
 	var encoded []byte
 	for _, fingerprint := range r.listKeyFingerprints(removed) {
 		encoded = binary.AppendUvarint(append(encoded, fingerprint.ID[:]...), uint64(fingerprint.AnchorTime))
 	}
 	header := r.Header
-	if header.EventIDField, header.Members = "", r.Members.copyWithout(originalKeysTag, originalEventsTag, keyFingerprintsTag); encoded != nil {
+	if header.EventIDField, header.Members = "", r.Members.copyWithout(originalKeysTag, originalEventsTag, keyFingerprintsTag, sentHashesTag, mayBeRegroupedTag); encoded != nil {
 		header.Members = header.Members.Append(keyFingerprintsTag, encoded)
 	}
 	return slices.Clone(AppendRecord(nil, header, r.AddKeyColumns().CopyWithoutRows(removed))) // The original has the capacity of the uncompressed batch.

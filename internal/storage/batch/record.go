@@ -84,6 +84,8 @@ func (h *Header) EstimateCost() int {
 type Record struct {
 	Header
 	Batch Batch
+	// RedactionKey is nil below cluster version 4. It is not encoded, and Decode keeps it. A file can be written without it.
+	RedactionKey *RedactionKey
 
 	// body is the uncompressed main section, and hexText the text of the packed dictionaries. The dictionaries of Batch alias them.
 	body, hexText []byte
@@ -226,7 +228,7 @@ func (r *Record) decode(record []byte) error {
 	}
 	r.Header = header
 	if cap(r.body) > maxRetainedBytes && header.BodyBytes < cap(r.body)/4 || r.columnBytes > MaxTypicalBytes {
-		*r = Record{Header: header} // Release the buffers of unusually large records.
+		*r = Record{Header: header, RedactionKey: r.RedactionKey} // Release the buffers of unusually large records.
 	}
 	if r.body, err = s2.Decode(resize(r.body, header.BodyBytes), stored.main); err != nil {
 		return fmt.Errorf("%w: decompress body: %w", ErrCorruptRecord, err)

@@ -1,8 +1,12 @@
 package batch
 
+import "math"
+
 const (
 	sentTimeTag   MemberTag = 3
 	anchorTimeTag MemberTag = 4
+	// firstAttemptTag is the member that [Header.SetFirstAttemptTime] adds.
+	firstAttemptTag MemberTag = 15
 )
 
 // RequestTimes says where the stored ID of a request is, and whether a writer must look it up. Times are Unix nanoseconds.
@@ -51,4 +55,17 @@ func (h *Header) GetRequestTimes() (times RequestTimes, isIDStored bool) {
 		times.AnchorTime = int64(h.Members.GetUint(anchorTimeTag))
 	}
 	return times, isIDStored
+}
+
+// SetFirstAttemptTime records the time, in Unix nanoseconds, that the sender has declared for the first attempt of the request.
+func (h *Header) SetFirstAttemptTime(unixNanos int64) {
+	h.Members = h.Members.AppendUint(firstAttemptTag, uint64(unixNanos))
+}
+
+// GetFirstAttemptTime returns the argument of SetFirstAttemptTime, or math.MaxInt64.
+func (h *Header) GetFirstAttemptTime() int64 {
+	if _, isPresent := h.Members.Get(firstAttemptTag); !isPresent {
+		return math.MaxInt64
+	}
+	return int64(h.Members.GetUint(firstAttemptTag))
 }

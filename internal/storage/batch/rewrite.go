@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -13,7 +14,8 @@ const originalKeysTag MemberTag = 9
 // It returns the number of event keys that remain.
 //
 // Invariant: each event keeps the key that it has in the request as it was sent. So distinct events stay distinct however they are
-// redacted, and a regrouped retry has the same keys under any rules.
+// redacted, and a regrouped retry has the same keys under any rules. With r.RedactionKey, each changed row also keeps the hash of its
+// fields as they were sent, and each hash of a removed value is encrypted.
 func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 	newRows, keptCount := make([]int, r.Batch.RowCount), 0
 	for row := range newRows {
@@ -21,11 +23,15 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 			keptCount++
 		}
 	}
+	memberCipher := r.newHashCipher(r.RedactionKey)
 	if r.EventIDField != "" {
 		var keys, events []byte
 		altered := r.findAlteredIdentities(edited, dropped)
 		for _, key := range r.AppendEventKeys(nil) {
 			if row := int(key.Row); !dropped.Contains(row) {
+				if altered.Contains(row) {
+					key.Key = memberCipher.encryptID(key.Key)
+				}
 				keys, keyCount = append(appendFlag(appendCount(keys, newRows[row]), altered.Contains(row)), key.Key[:]...), keyCount+1
 			}
 		}
@@ -36,11 +42,24 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 				} else if event.row = droppedRow; !event.isInAnchor {
 					continue
 				}
+				if event.hasRemovedValue() {
+					event.hash = memberCipher.encryptHash(event.hash, r.computeEventTweak(len(events)))
+				}
 				events = appendOriginalEvent(events, event)
 			}
 			r.Members = r.Members.Append(originalEventsTag, events)
 		}
 		r.Members = r.Members.Append(originalKeysTag, keys)
+	}
+	if memberCipher.hasKey() {
+		var hashes []byte
+		for row, hash := range r.iterateChangedRows(edited, wholeEventScheme) {
+			if !dropped.Contains(row) {
+				hashes = appendSentHash(hashes, sentHash{newRows[row], memberCipher.encryptHash(hash, r.Batch.Times[row])})
+			}
+		}
+		encryptedID := memberCipher.encryptID(r.RequestID)
+		r.Members = r.Members.Append(encryptedRequestIDTag, encryptedID[:]).Append(sentHashesTag, hashes)
 	}
 	if r.Batch = *edited; keptCount == len(newRows) {
 		return keyCount
@@ -61,19 +80,28 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 	return keyCount
 }
 
+// iterateChangedRows yields each row in which a field of scheme differs in edited, with the hash of those fields in r.
+func (r *Record) iterateChangedRows(edited *Batch, scheme keyScheme) iter.Seq2[int, xxh3.Uint128] {
+	return func(yield func(int, xxh3.Uint128) bool) {
+		if edited == &r.Batch {
+			return
+		}
+		after := scheme.hashRows(edited)
+		for row, before := range scheme.hashRows(&r.Batch) {
+			if before != after[row] && !yield(row, before) {
+				return
+			}
+		}
+	}
+}
+
 // findAlteredIdentities returns the rows whose stored form no longer shows everything that their keys are made of. An equal stored row
 // then proves no duplicate, so the file gets a fingerprint of each such key.
 func (r *Record) findAlteredIdentities(edited *Batch, dropped RowSet) (altered RowSet) {
 	keyed := r.findKeyedRows()
 	findChangedRows := func(scheme keyScheme) (changed RowSet) {
-		var before, after []xxh3.Uint128
-		if edited != &r.Batch {
-			before, after = scheme.hashRows(&r.Batch), scheme.hashRows(edited)
-		}
-		for row := range before {
-			if before[row] != after[row] {
-				changed.Add(row)
-			}
+		for row := range r.iterateChangedRows(edited, scheme) {
+			changed.Add(row)
 		}
 		return changed
 	}
@@ -99,14 +127,17 @@ func (r *Record) findAlteredIdentities(edited *Batch, dropped RowSet) (altered R
 }
 
 // readOriginalKeys appends the keys that [Record.ReplaceRows] has stored, if it was called. unaltered has the rows that show their keys.
-func (h *Header) readOriginalKeys(keys []EventKey) (_ []EventKey, unaltered RowSet, isPresent bool) {
-	encoded, isPresent := h.Members.Get(originalKeysTag)
+func (r *Record) readOriginalKeys(keys []EventKey) (_ []EventKey, unaltered RowSet, isPresent bool) {
+	encoded, isPresent := r.Members.Get(originalKeysTag)
+	memberCipher := r.getMemberCipher()
 	for input := (reader{data: encoded}); input.remaining() > 0; {
 		row, isAltered, key := input.readCount(maxBodyBytes), input.readCount(1) == 1, input.readBytes(len(RequestID{}))
 		if input.hasFailed {
 			break
 		}
-		if keys = append(keys, EventKey{Row: uint32(row), Key: RequestID(key)}); !isAltered {
+		if keys = append(keys, EventKey{Row: uint32(row), Key: RequestID(key)}); isAltered {
+			keys[len(keys)-1].Key = memberCipher.decryptID(RequestID(key))
+		} else {
 			unaltered.Add(row)
 		}
 	}

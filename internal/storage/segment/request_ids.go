@@ -20,6 +20,7 @@ const (
 	// An entry keeps 80 bits of an ID. Only the IDs of one tenant, table and bucket can collide.
 	requestPrefixBits, requestSuffixSize = 32, 6
 	maxBlockRequestCount                 = 2048
+	memoryPerRequestID                   = 32
 	maxRequestBlockSize                  = maxBlockRequestCount * (binary.MaxVarintLen64 + requestSuffixSize)
 )
 
@@ -28,7 +29,7 @@ const (
 	// MaxSizePerErasedRow bounds their size in a file.
 	MaxSizePerErasedRow = 3 * (binary.MaxVarintLen64 + requestSuffixSize)
 	// MemoryPerErasedRow is about their size in a [RequestIDSet] while it grows.
-	MemoryPerErasedRow = 64
+	MemoryPerErasedRow = 2 * memoryPerRequestID
 )
 
 // requestEntry is one stored request ID. The high bits of key are the bucket of the request's anchor time, and the low bits start the ID.
@@ -54,8 +55,11 @@ func compareRequestEntries(left, right requestEntry) int {
 // getBucketTimes returns the bounds of the bucket in key.
 func getBucketTimes(key int64) timeRange {
 	first := key >> requestPrefixBits << requestBucketBits
-	return timeRange{first, first | (1<<requestBucketBits - 1)}
+	return timeRange{first, GetBucketEnd(first)}
 }
+
+// GetBucketEnd returns the latest anchor time of a request ID or fingerprint in a file whose rows end at maxTime.
+func GetBucketEnd(maxTime int64) int64 { return maxTime | (1<<requestBucketBits - 1) }
 
 // RequestIDSet holds the request IDs and the fingerprints of events that are not in a file yet. The zero value is empty.
 //
@@ -68,7 +72,7 @@ type RequestIDSet struct {
 // AddRequest inserts the ID of a record, unless no retry can have it.
 func (s *RequestIDSet) AddRequest(header *batch.Header) {
 	if times, isIDStored := header.GetRequestTimes(); isIDStored {
-		s.entries = append(s.entries, newRequestEntry(header.RequestID, times.AnchorTime))
+		s.entries = append(s.entries, newRequestEntry(header.GetStoredRequestID(), times.AnchorTime))
 	}
 }
 
@@ -76,6 +80,7 @@ func (s *RequestIDSet) AddRequest(header *batch.Header) {
 func (s *RequestIDSet) AddRecord(record *batch.Record) *batch.Batch {
 	rows := record.AddKeyColumns()
 	s.AddRequest(&record.Header)
+	s.addFingerprints(rows.ListIDFingerprints())
 	s.addFingerprints(rows.ListKeyTimeFingerprints())
 	s.addFingerprints(record.ListKeyFingerprints())
 	return rows
@@ -99,6 +104,14 @@ func (s *RequestIDSet) AddInput(ctx context.Context, input Input) error {
 		return err
 	}
 	return s.addBlocks(ctx, footer, input.Reader)
+}
+
+// EstimateRequestIDMemory returns about the size that the request IDs of f add to a [RequestIDSet] while it grows.
+func (f *Footer) EstimateRequestIDMemory() (size int64) {
+	for _, block := range f.requestBlocks {
+		size += block.Range.Size / (1 + requestSuffixSize) * memoryPerRequestID
+	}
+	return size
 }
 
 func (s *RequestIDSet) addBlocks(ctx context.Context, footer *Footer, reader RangeReader) error {

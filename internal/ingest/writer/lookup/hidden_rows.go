@@ -11,16 +11,16 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
-// erasureIndex finds the elements of [Query.Erasures] that rows answer. It is immutable.
+// erasureIndex finds the elements of [Query.Copies] that rows answer. It is immutable.
 type erasureIndex struct {
-	queries     []batch.FingerprintQuery
+	queries     []batch.CopyQuery
 	indexesByID map[batch.RequestID][]int
 	// times ascends, and has those of the queries for one time. minRangeTime and maxRangeTime bound the other queries.
 	times                      []int64
 	minRangeTime, maxRangeTime int64
 }
 
-func newErasureIndex(queries []batch.FingerprintQuery) *erasureIndex {
+func newErasureIndex(queries []batch.CopyQuery) *erasureIndex {
 	x := &erasureIndex{queries: queries, indexesByID: make(map[batch.RequestID][]int, len(queries)), minRangeTime: math.MaxInt64, maxRangeTime: math.MinInt64}
 	for index, query := range queries {
 		if x.indexesByID[query.ID] = append(x.indexesByID[query.ID], index); query.MinAnchorTime == query.MaxAnchorTime {
@@ -80,7 +80,7 @@ func (s *search) findHiddenRows(ctx context.Context, file *fileReader, footer *s
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, index := range indexes {
-			s.IsErased[index] = true
+			s.IsCopyFound[index] = true
 		}
 		return nil
 	})

@@ -39,17 +39,18 @@ type Query struct {
 	MaxRevision int64
 	Requests    []segment.RequestQuery
 	Events      batch.EventMatcher
-	// Erasures has fingerprints of deleted events.
-	Erasures []batch.FingerprintQuery
+	// Copies has fingerprints of deleted events, and of stored ones with IDs.
+	Copies []batch.CopyQuery
 }
 
-// Result is what the files of one snapshot hold.
+// Result is what the files of one snapshot hold. An event of a soft-deleted file does not count as stored, since that file may be
+// destroyed. But its deleted events stay deleted, since it may be restored.
 type Result struct {
-	// IsRequestStored is parallel to [Query.Requests].
-	IsRequestStored []bool
-	EventMatches    batch.MatchCounts
-	// IsErased is parallel to [Query.Erasures]. A row that a deletion hides counts as erased.
-	IsErased []bool
+	// IsRequestStored and IsRequestSoftDeleted are parallel to [Query.Requests].
+	IsRequestStored, IsRequestSoftDeleted []bool
+	EventMatches                          batch.MatchCounts
+	// IsCopyFound is parallel to [Query.Copies]. A row that a deletion hides counts as erased.
+	IsCopyFound []bool
 }
 
 // Finder runs lookups. It is safe for concurrent use.
@@ -78,7 +79,7 @@ type search struct {
 	decodeJob       *fairqueue.Job
 	predicates      *deletion.PredicateSet
 	getErasureIndex func() *erasureIndex
-	// ids has query.Requests, query.Erasures, and then a fingerprint for each of patternIndexes.
+	// ids has query.Requests, query.Copies, and then a fingerprint for each of patternIndexes.
 	ids            []segment.RequestQuery
 	patternIndexes []int
 
@@ -90,11 +91,11 @@ type search struct {
 // Find searches files that include every commit before the call. What only a file without an intact copy holds counts as not
 // stored: those events are lost unless the client's copy is kept.
 func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
-	request := catalogclient.LookupRequest{Stream: query.Stream, MaxRevision: query.MaxRevision}
+	request := catalogclient.LookupRequest{Stream: query.Stream, MaxRevision: query.MaxRevision, IncludesSoftDeleted: true}
 	request.MinTime, request.MaxTime = query.Events.GetTimeRange()
-	ids := slices.Clip(query.Requests)
-	for _, fingerprint := range query.Erasures {
-		ids = append(ids, segment.RequestQuery(fingerprint))
+	ids := slices.Grow(slices.Clip(query.Requests), len(query.Copies))
+	for index := range query.Copies {
+		ids = append(ids, segment.RequestQuery(query.Copies[index].FingerprintQuery))
 	}
 	var patternIndexes []int
 	for patternIndex, fingerprint := range query.Events.IterateFingerprints() {
@@ -117,8 +118,11 @@ func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
 		}
 		previous = &search{
 			Finder: f, query: query, ids: ids, patternIndexes: patternIndexes, decodeJob: f.decodeSlots.NewJob(query.Stream.Tenant.ID, 1),
-			predicates: deletion.NewPredicateSet(f.objects), getErasureIndex: sync.OnceValue(func() *erasureIndex { return newErasureIndex(query.Erasures) }),
-			Result: Result{IsRequestStored: make([]bool, len(query.Requests)), IsErased: make([]bool, len(query.Erasures)), EventMatches: batch.MatchCounts{}},
+			predicates: deletion.NewPredicateSet(f.objects), getErasureIndex: sync.OnceValue(func() *erasureIndex { return newErasureIndex(query.Copies) }),
+			Result: Result{
+				IsRequestStored: make([]bool, len(query.Requests)), IsRequestSoftDeleted: make([]bool, len(query.Requests)),
+				IsCopyFound: make([]bool, len(query.Copies)), EventMatches: batch.MatchCounts{},
+			},
 		}
 		if err := previous.searchFiles(ctx, files); err != nil || len(previous.damaged) == 0 {
 			return previous.Result, err
@@ -168,7 +172,7 @@ func (s *search) searchFile(ctx context.Context, file *fileReader) error {
 		err = s.findRequests(ctx, file, footer, requestIndexes)
 	}
 	for rowGroup := 0; err == nil && rowGroup < len(footer.RowGroups); rowGroup++ {
-		if err = s.findEvents(ctx, file, footer, rowGroup); err == nil && file.Deletions != nil && len(s.query.Erasures) > 0 {
+		if err = s.findEvents(ctx, file, footer, rowGroup); err == nil && file.Deletions != nil && len(s.query.Copies) > 0 {
 			err = s.findHiddenRows(ctx, file, footer, rowGroup)
 		}
 	}
@@ -194,14 +198,7 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			for _, index := range indexes {
-				switch erasureIndex := index - len(s.IsRequestStored); {
-				case erasureIndex < 0:
-					s.IsRequestStored[index] = true
-				case erasureIndex < len(s.IsErased):
-					s.IsErased[erasureIndex] = true
-				default:
-					s.EventMatches.AddFingerprint(s.patternIndexes[erasureIndex-len(s.IsErased)])
-				}
+				s.recordIDLocked(file, index)
 			}
 			return err
 		})
@@ -209,7 +206,24 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 	return group.Wait()
 }
 
+// recordIDLocked adds to the result that file has s.ids[index].
+func (s *search) recordIDLocked(file *fileReader, index int) {
+	switch copyIndex := index - len(s.query.Requests); {
+	case copyIndex < 0 && file.IsSoftDeleted:
+		s.IsRequestSoftDeleted[index] = true
+	case copyIndex < 0:
+		s.IsRequestStored[index] = true
+	case copyIndex < len(s.query.Copies):
+		s.IsCopyFound[copyIndex] = s.IsCopyFound[copyIndex] || !file.IsSoftDeleted || s.query.Copies[copyIndex].ProvesErasure
+	case !file.IsSoftDeleted:
+		s.EventMatches.AddFingerprint(s.patternIndexes[copyIndex-len(s.query.Copies)])
+	}
+}
+
 func (s *search) findEvents(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int) error {
+	if file.IsSoftDeleted {
+		return nil
+	}
 	return s.visitRows(ctx, file, footer, rowGroup, s.query.Events.MayMatch, func(rows *batch.Batch, _ []uint32) error {
 		matches := s.query.Events.CountMatches(rows)
 		s.mutex.Lock()

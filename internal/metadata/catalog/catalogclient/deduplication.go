@@ -23,6 +23,8 @@ type LookupRequest struct {
 	MinTime, MaxTime int64
 	// MaxRevision excludes the files whose rows were all committed after it.
 	MaxRevision int64
+	// IncludesSoftDeleted adds the files that a lowered retention hides. A catalog of an earlier release ignores it.
+	IncludesSoftDeleted bool `cbor:",omitempty"`
 }
 
 // ListLookupFiles returns the files that request selects at a linearizable snapshot, including those that hold only request IDs.
@@ -35,8 +37,7 @@ func (c *Client) ListQuarantined(ctx context.Context, partitions []uint32) ([]pa
 	return callAnyCatalog(ctx, c, QuarantinedProcedure, &partitions)
 }
 
-// ListCoveredRecords returns the quarantined records that a deletion covers at a linearizable snapshot, without those that are withheld
-// or whose claim is deferred.
+// ListCoveredRecords returns the quarantined records that a deletion covers at a linearizable snapshot, without those whose claim is deferred.
 func (c *Client) ListCoveredRecords(ctx context.Context) ([]packmeta.QuarantinedRecord, error) {
 	return callAnyCatalog(ctx, c, CoveredRecordsProcedure, &struct{}{})
 }

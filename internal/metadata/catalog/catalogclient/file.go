@@ -24,6 +24,8 @@ type File struct {
 	MinTime, MaxTime int64
 	// Checksum is the CRC32C of the byte range.
 	Checksum uint32
+	// IsSoftDeleted is set only with [LookupRequest.IncludesSoftDeleted].
+	IsSoftDeleted bool `cbor:",omitempty"`
 	// Revision is the snapshot at which the file became visible.
 	Revision int64
 	// OldestRevision and NewestRevision bound the snapshots at which the file's rows first became visible. They equal

@@ -29,7 +29,7 @@ func (c *Client) WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot 
 	return c.callWait(ctx, IngestWaitProcedure, owner)
 }
 
-// WaitForCommits is WaitForIngest, but accepts a snapshot in which some of those events are quarantined.
+// WaitForCommits is WaitForIngest, but accepts a snapshot in which some of those events are quarantined, unless their claims are deferred.
 func (c *Client) WaitForCommits(ctx context.Context, owner tenant.Ref) (snapshot int64, err error) {
 	return c.callWait(ctx, CommitWaitProcedure, owner)
 }

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
 )
 
 // Start runs a member until the test ends and returns a client of it.
@@ -33,4 +35,14 @@ func Connect(t testing.TB, config metastore.Config) *metastore.Client {
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
+}
+
+// PutClusterVersion sets the cluster version of a member from StartServer, without the checks of a raise.
+func PutClusterVersion(t testing.TB, config metastore.Config, version int) {
+	t.Helper()
+	client, err := clientv3.New(clientv3.Config{Endpoints: config.Endpoints})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Put(t.Context(), schema.ClusterVersionKey, schema.EncodeClusterVersion(version))
+	require.NoError(t, err)
 }
