@@ -38,6 +38,10 @@ nothing for a regrouped retry of them after the window. Untimed IDs do not, sinc
 | Key columns, from [the earlier measurement](key-columns.md#cost) | 57.75 | 425 to 439 |
 | Key columns and fingerprints | 66.64 | 806 |
 
+The lookup costs a binary search per event and per file that overlaps its bucket. A backfill of 2.4 million events with IDs, a millisecond apart, in 120 uncompacted files, took 4.0 µs per event against 1.9 µs without lookups, in one run.
+It mostly searched its own files, whose claims were alive, because the horizon's revision is that of the last trim. At 100,000 IDs a second a bucket has 490 MB of fingerprints, which no cache holds. So each tick now
+gets a revision by which its records are committed, and IDs are searched only up to that of the expired tick. A backfill then meets its own files only if it writes to the same 9 minutes of event time for over an hour.
+
 ## Soft-deleted files
 
 An identical request without `Zorvane-First-Attempt` is either a retry or a new import of events that a lowered retention has hidden. Dropping it loses the import once the soft-deleted file is destroyed. Deferring it until the

@@ -121,5 +121,5 @@ The hour after a loss was not measured at full size. It takes one listing for ea
 
 - A line that has only a time of day gets its date from the receipt, so it shows no age.
 - Files from before cluster version 3 have no IDs.
-- Files that a lowered retention holds are not searched. A resend makes its events visible again, and duplicates them if the retention is then raised.
+- Files that a lowered retention holds [count only in part](sent-hashes.md#soft-deleted-files). An undeclared resend makes its events visible again, and duplicates them if the retention is then raised.
 - A file without an intact copy counts as empty. The retry then restores its events, and duplicates them if the file is repaired later.

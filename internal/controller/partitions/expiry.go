@@ -1,6 +1,7 @@
 package partitions
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,8 @@ const (
 	ticksPerWindow = 60
 	// maxAppendDelay is the margin for the time from a request's arrival at a gateway to its append. An older request extends it.
 	maxAppendDelay = 2 * time.Minute
+	// commitMarginTickCount is the number of ticks in which the replay of a quarantined record is expected to commit after its claims.
+	commitMarginTickCount = 5
 	// maxRetainedClaimsPercent is the use of a claims WAL from which the uptime advances although the queue is full.
 	maxRetainedClaimsPercent = 50
 	// dropPointersTimeout bounds the delay of a tick.
@@ -47,14 +50,17 @@ type tick struct {
 	ClaimEnds endPositions  `json:"claim_ends"`
 	// Time is the wall clock after ClaimEnds was read. It decides no expiry, only which requests writers look up afterwards.
 	Time time.Time `json:"time,omitzero"`
+	// CommitRevision follows the commits of the records that have the claims before ClaimEnds. It is 0 until that is known.
+	CommitRevision int64 `json:"commit_revision,omitempty"`
 }
 
 // expiry lets the claims before ClaimEnds be trimmed once writers have committed up to DataEnds.
 type expiry struct {
 	ClaimEnds endPositions `json:"claim_ends"`
 	DataEnds  endPositions `json:"data_ends"`
-	// Time is that of the tick.
-	Time time.Time `json:"time,omitzero"`
+	// Time and CommitRevision are those of the tick.
+	Time           time.Time `json:"time,omitzero"`
+	CommitRevision int64     `json:"commit_revision,omitempty"`
 }
 
 // expiryState decides when claims expire, without a clock.
@@ -97,7 +103,19 @@ func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnd
 	}
 	s.Ticks = s.Ticks[oldCount-1:]
 	if s.Pending == nil {
-		s.Pending = &expiry{ClaimEnds: s.Ticks[0].ClaimEnds, DataEnds: dataEnds, Time: s.Ticks[0].Time}
+		s.Pending = &expiry{ClaimEnds: s.Ticks[0].ClaimEnds, DataEnds: dataEnds, Time: s.Ticks[0].Time, CommitRevision: s.Ticks[0].CommitRevision}
+	}
+}
+
+// recordCommits sets the CommitRevision of the ticks before the last ones, if committed has every record that s.Ends has.
+func (s *expiryState) recordCommits(view *clusterview.View, committed map[uint32]clusterview.Position, revision int64) {
+	for _, partition := range view.Partitions {
+		if partition.Kind != clusterview.PartitionClaims && committed[partition.ID].Offset < s.Ends[partition.ID].Offset {
+			return
+		}
+	}
+	for index := range len(s.Ticks) - commitMarginTickCount {
+		s.Ticks[index].CommitRevision = cmp.Or(s.Ticks[index].CommitRevision, revision)
 	}
 }
 
@@ -180,6 +198,10 @@ func (c *controller) expireClaims(ctx context.Context) error {
 	}
 	if err := c.trimExpiredClaims(ctx, view, &state); err != nil {
 		return err
+	}
+	// A draining partition without a quorum has no known end.
+	if committed, revision, err := c.Partitions.ListPositions(ctx); err == nil && len(state.Unavailable) == 0 {
+		state.recordCommits(view, committed, revision)
 	}
 	state.oldestRequestAge = c.readOldestRequestAge(ctx, view)
 	backlogs, flushErr := c.flushPartitions(ctx, view, &state)
@@ -272,7 +294,7 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *clusterview.Vi
 		}
 	}
 	if !state.Pending.Time.IsZero() { // A tick of the previous release has none, and the files of its claims have no request IDs.
-		if err := c.leadership.PutClaimHorizon(ctx, state.Pending.Time, c.DeduplicationWindow, state.Skipped...); err != nil {
+		if err := c.leadership.PutClaimHorizon(ctx, state.Pending.Time, state.Pending.CommitRevision, c.DeduplicationWindow, state.Skipped...); err != nil {
 			return err
 		}
 	}

@@ -102,7 +102,7 @@ func (c *cluster) startWriter(name string) {
 // expireClaims removes every claim, as if those up to expiredUntil had been trimmed.
 func (c *cluster) expireClaims(expiredUntil time.Time, skippedPartitions ...uint32) {
 	c.runAsController(func(leadership *metastore.Leadership) error {
-		return leadership.PutClaimHorizon(c.t.Context(), expiredUntil, testWindow, skippedPartitions...)
+		return leadership.PutClaimHorizon(c.t.Context(), expiredUntil, 0, testWindow, skippedPartitions...)
 	})
 	c.claimer.winners.Clear()
 }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
@@ -27,7 +28,7 @@ func planCopyLookup(r *record, view *clusterview.View, horizon metastore.ClaimHo
 			bounds.MaxExpiredTime = math.MaxInt64
 		}
 		if minTime <= bounds.MaxExpiredTime {
-			maxRevision = horizon.ExpiryRevision
+			maxRevision = cmp.Or(horizon.CommitRevision, horizon.ExpiryRevision) // A backfill must not search the files that it has just written.
 		}
 	}
 	if !mayBeErased {

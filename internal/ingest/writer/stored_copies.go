@@ -126,7 +126,7 @@ func planLookups(records []*record, view *clusterview.View, horizon metastore.Cl
 			l = &streamLookup{query: lookup.Query{Stream: r.getStream()}, done: make(chan struct{})}
 			lookups[r.getStream()] = l
 		}
-		l.query.MaxRevision = max(l.query.MaxRevision, maxRevision, copyRevision)
+		l.query.MaxRevision, l.query.MaxCopyRevision = max(l.query.MaxRevision, maxRevision, copyRevision), max(l.query.MaxCopyRevision, copyRevision)
 		bounds := batch.ReceiptBounds{MinTime: horizon.GetEarliestReceipt(r.location.Partition, times.SentTime)}
 		bounds.MinIDTime, bounds.MaxIDTime = horizon.GetSharedWindow(r.location.Partition, r.ReceiptTime)
 		part := recordLookup{record: r}

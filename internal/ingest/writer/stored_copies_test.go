@@ -172,6 +172,9 @@ func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
 	stored := request{ids: []int64{1}, eventTime: time.Now().AddDate(-1, 0, 0)}
 	c.commitRequests(sharedPartition, stored)
 	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(overflowPartition, stored) // The writer caches the ID.
+	c.requireIDs(0, 1)
+	c.expireClaims(time.Now().Add(-testWindow))
 	c.loseObject(c.ListFiles(c.stream)[0].Object)
 	c.commitRequests(overflowPartition, stored)
 	c.WaitUntil("the retry is stored", func() bool { return len(c.ListFiles(c.stream)) == 2 })

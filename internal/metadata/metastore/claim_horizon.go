@@ -32,6 +32,9 @@ type ClaimHorizon struct {
 	// SkippedPartitions had no quorum while claims expired, so any of their records can be a copy of a request without a claim. Each has the
 	// ExpiredUntil of the last expiry that waited for it.
 	SkippedPartitions map[uint32]time.Time `json:"skipped_partitions,omitempty"`
+	// CommitRevision is 0, or like ExpiryRevision but about one window earlier. The replay of a quarantined record that has
+	// taken minutes can be after it, until the next horizon.
+	CommitRevision int64 `json:"commit_revision,omitempty"`
 	// ExpiryRevision follows the commits of all records whose claims have expired.
 	ExpiryRevision int64 `json:"-"`
 	// LossRevision follows the commits of all records whose claims are lost or ambiguous. It is 0 once those claims would have expired.
@@ -85,7 +88,7 @@ func (h ClaimHorizon) GetSharedWindow(partition uint32, receiptTime int64) (minT
 }
 
 // PutClaimHorizon stores the horizon of claims that are about to be trimmed.
-func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration, skippedPartitions ...uint32) error {
+func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, commitRevision int64, window time.Duration, skippedPartitions ...uint32) error {
 	_, err := l.updateKeys(ctx, []string{claimHorizonKey}, func(current etcdclient.ReadSet) (_ []clientv3.Op, err error) {
 		previous := ClaimHorizon{ExpiredUntil: expiredUntil.Add(-window)}
 		if stored := current[claimHorizonKey]; stored != nil {
@@ -93,7 +96,7 @@ func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time
 				return nil, err
 			}
 		}
-		horizon := ClaimHorizon{ExpiredUntil: expiredUntil, Window: window, SkippedPartitions: map[uint32]time.Time{}}
+		horizon := ClaimHorizon{ExpiredUntil: expiredUntil, CommitRevision: commitRevision, Window: window, SkippedPartitions: map[uint32]time.Time{}}
 		for _, partition := range skippedPartitions {
 			horizon.SkippedPartitions[partition] = cmp.Or(previous.SkippedPartitions[partition], previous.ExpiredUntil)
 		}

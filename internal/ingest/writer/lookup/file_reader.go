@@ -45,11 +45,27 @@ func (r *fileReader) readFooter(ctx context.Context) (*segment.Footer, error) {
 	})
 }
 
-func (r *fileReader) readRequestIDs(ctx context.Context, block *segment.RequestBlock) (segment.RequestIDList, error) {
-	return readCached(ctx, r, block.Range.Offset, block.Range, func(data []byte) (segment.RequestIDList, int, error) {
+// findRequestIDs returns those of indexes whose elements of queries are in block. It reuses the slice.
+//
+// Invariant: only a read of the block proves a match. The file may have been lost since it was cached, and a retry must then be stored.
+func (r *fileReader) findRequestIDs(ctx context.Context, block *segment.RequestBlock, queries []segment.RequestQuery, indexes []int) ([]int, error) {
+	isCached := true
+	decode := func(data []byte) (segment.RequestIDList, int, error) {
 		ids, err := block.Decode(data)
+		isCached = false
 		return ids, ids.MemorySize(), err
-	})
+	}
+	ids, err := readCached(ctx, r, block.Range.Offset, block.Range, decode)
+	if indexes = slices.DeleteFunc(indexes, func(index int) bool { return !ids.Contains(&queries[index]) }); len(indexes) > 0 && isCached {
+		err = r.decodeRange(ctx, block.Range, func(data []byte) error {
+			_, _, err := decode(data)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return indexes, nil
 }
 
 func (r *fileReader) readTimes(ctx context.Context, footer *segment.Footer, rowGroup int) ([]int64, error) {

@@ -35,10 +35,10 @@ type Catalog interface {
 // Query is the requests and events of one stream to look for.
 type Query struct {
 	Stream packmeta.Stream
-	// MaxRevision follows the commits of the copies to find.
-	MaxRevision int64
-	Requests    []segment.RequestQuery
-	Events      batch.EventMatcher
+	// MaxRevision follows the commits of everything to find, and MaxCopyRevision those of Copies.
+	MaxRevision, MaxCopyRevision int64
+	Requests                     []segment.RequestQuery
+	Events                       batch.EventMatcher
 	// Copies has fingerprints of deleted events, and of stored ones with IDs.
 	Copies []batch.CopyQuery
 }
@@ -159,7 +159,12 @@ func (s *search) searchFiles(ctx context.Context, files []catalogclient.File) er
 
 func (s *search) searchFile(ctx context.Context, file *fileReader) error {
 	var requestIndexes []int
-	for index := range s.ids {
+	for index := 0; index < len(s.ids); index++ {
+		if index == len(s.query.Requests) && file.OldestRevision > s.query.MaxCopyRevision {
+			if index += len(s.query.Copies); index == len(s.ids) {
+				break
+			}
+		}
 		if minTime, maxTime := s.ids[index].GetTimeRange(); minTime <= file.MaxTime && file.MinTime <= maxTime {
 			requestIndexes = append(requestIndexes, index)
 		}
@@ -193,8 +198,7 @@ func (s *search) findRequests(ctx context.Context, file *fileReader, footer *seg
 	group.SetLimit(blockConcurrency)
 	for block, indexes := range indexesByBlock {
 		group.Go(func() error {
-			ids, err := file.readRequestIDs(ctx, block)
-			indexes := slices.DeleteFunc(indexes, func(index int) bool { return !ids.Contains(&s.ids[index]) })
+			indexes, err := file.findRequestIDs(ctx, block, s.ids, indexes)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			for _, index := range indexes {
