@@ -21,6 +21,7 @@ const (
 // reservedNetworks are the networks that are not public, other than those that netip.Addr has a method for.
 var reservedNetworks = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
+	netip.MustParsePrefix("34.118.224.0/20"),  // The Services of each GKE cluster, by default.
 	netip.MustParsePrefix("100.64.0.0/10"),    // Carrier-grade NAT, and the pods of some Kubernetes clusters.
 	netip.MustParsePrefix("168.63.129.16/32"), // Azure's host agent.
 	netip.MustParsePrefix("192.0.0.0/24"),
