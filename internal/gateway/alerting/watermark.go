@@ -49,7 +49,10 @@ func (w *watermark) waitUntil(ctx context.Context, instant time.Time, probe func
 func (w *watermark) advance(ctx context.Context, query QueryFunc, owner *tenant.Tenant) error {
 	sendProbe := func(waitsForIngest bool) error {
 		start := time.Now()
-		response, err := query(ctx, &queryclient.Request{Tenant: *owner, Query: plan.Request{SQL: "SELECT 'alerts: wait for ingest'"}, WaitForIngest: waitsForIngest})
+		response, err := query(ctx, &queryclient.Request{
+			Tenant: *owner, Query: plan.Request{SQL: "SELECT 'alerts: wait for ingest'"}, WaitForIngest: waitsForIngest,
+			IsProbe: true,
+		})
 		if err != nil {
 			return err
 		} else if response.Lag == nil {

@@ -23,7 +23,7 @@ func (p *queryProgress) setBilledTable(compiled *plan.Plan) {
 }
 
 // recordCost adds a query that has ended to its tenant's usage, unless it was refused before it ran, the cluster has failed it, it
-// repeats another attempt, or it is a readiness check.
+// repeats another attempt, or it is a probe or a readiness check.
 func (c *Coordinator) recordCost(query *runningQuery, response *queryclient.Response, err error) {
 	if query.request.IsRepeat {
 		c.metrics.repeats.Inc()
@@ -40,7 +40,7 @@ func (c *Coordinator) recordCost(query *runningQuery, response *queryclient.Resp
 	if err == nil && !query.request.IsTail { // Tails share their responses.
 		cost.ReadBytes = response.Stats.Scan.BytesRead
 	}
-	if table != nil && query.request.Tenant.ID != queryclient.ReadinessTenantID {
+	if table != nil && !query.request.IsProbe && query.request.Tenant.ID != queryclient.ReadinessTenantID {
 		c.costs.AddCost(usage.Key{Tenant: query.request.Tenant.Ref(), Table: *table}, cost)
 	}
 }

@@ -66,6 +66,10 @@ func checkRepeatedQueryIsBilledOnce(t *testing.T, isFirstAttemptRefused bool) {
 	response, err := client.Query(t.Context(), newRequest(sumSQL))
 	require.NoError(t, err)
 	requireEachEventOnce(t, response, tinyFile)
+	probe := newRequest("SELECT 1")
+	probe.IsProbe, client.SendQuery = true, sendQuery
+	_, err = client.Query(t.Context(), probe)
+	require.NoError(t, err)
 
 	var billed usage.Counts
 	for _, record := range records {

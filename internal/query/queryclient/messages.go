@@ -33,6 +33,8 @@ type Request struct {
 	AcceptsRedirect bool `cbor:",omitempty"`
 	// IsRepeat marks an attempt that follows one that another coordinator may bill, so it is not billed. Client sets it.
 	IsRepeat bool `cbor:",omitempty"`
+	// IsProbe marks a query that the cluster makes for its own purposes, so it is not billed.
+	IsProbe bool `cbor:",omitempty"`
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
