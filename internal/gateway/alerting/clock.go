@@ -11,7 +11,7 @@ import (
 
 const clockSyncInterval = 5 * time.Second
 
-// GetTime returns the median of the wall clocks of this gateway and of the metastore's members. A gateway that followed its own wrong
+// GetTime returns the median of the wall clocks of the metastore's members. A gateway that followed its own wrong
 // clock would evaluate windows without events, and so resolve the instances that fire.
 func (e *Evaluator) GetTime() time.Time {
 	if startTime := e.startTime.Load(); startTime != nil {
@@ -22,14 +22,22 @@ func (e *Evaluator) GetTime() time.Time {
 
 // syncClock changes nothing unless a majority of the members answers. GetTime then advances by the monotonic clock.
 func (e *Evaluator) syncClock(ctx context.Context) {
-	if others, err := e.Store.ReadMemberClocks(ctx); err == nil {
-		e.startTime.Store(new(selectMedian(clock.Now().Round(0).Add(-clock.GetUptime()), others)))
+	if members, err := e.Store.ReadMemberClocks(ctx); err == nil {
+		previous := e.startTime.Load()
+		if previous == nil || len(members) == 1 {
+			previous = new(clock.Now().Round(0).Add(-clock.GetUptime()))
+		}
+		e.startTime.Store(new(selectMedian(*previous, members)))
 	}
 }
 
-// selectMedian returns the median of own and others. Of two medians, it returns the one that is nearer to own.
-func selectMedian(own time.Time, others []time.Time) time.Time {
-	sorted := slices.SortedFunc(slices.Values(append(others, own)), time.Time.Compare)
+// selectMedian returns the median of members, or the time between their two medians that is nearest to own. own has no vote, since it may
+// be the clock of a member's machine. A sole member does not overrule it.
+func selectMedian(own time.Time, members []time.Time) time.Time {
+	if len(members) == 1 {
+		return own
+	}
+	sorted := slices.SortedFunc(slices.Values(members), time.Time.Compare)
 	return getEarlierTime(getLatestTime(own, sorted[(len(sorted)-1)/2]), sorted[len(sorted)/2])
 }
 

@@ -12,9 +12,11 @@ func TestSelectMedianIgnoresOneWrongClock(t *testing.T) {
 		own, expected int64
 		others        []int64
 	}{
-		{own: 9000, others: []int64{100, 101, 102}, expected: 102},
-		{own: 0, others: []int64{100, 101, 102}, expected: 100},
-		{own: 101, others: []int64{100, 9000, 102}, expected: 101},
+		{own: 9000, others: []int64{100, 101, 102}, expected: 101},
+		{own: 0, others: []int64{100, 101, 102}, expected: 101},
+		{own: 101, others: []int64{100, 9000, 102}, expected: 102},
+		{own: 9000, others: []int64{100, 9000, 102}, expected: 102},
+		{own: 0, others: []int64{100, 0, 102}, expected: 100},
 		{own: 100, others: []int64{0, 101}, expected: 100},
 		{own: 100, others: []int64{9000}, expected: 100},
 	} {
