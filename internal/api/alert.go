@@ -56,9 +56,10 @@ type AlertStatus struct {
 	EvaluatedThrough time.Time `json:"evaluated_through,omitzero"`
 	FiringCount      int       `json:"firing_count,omitempty"`
 	PendingCount     int       `json:"pending_count,omitempty"`
-	// TruncatedCount is the number of rows of the last result beyond the limit on instances.
+	// TruncatedCount is the number of rows of the last result without an instance: beyond the limit, or with the labels of another.
 	TruncatedCount int `json:"truncated_count,omitempty"`
-	// UndeliveredCount is the number of instances with a notification that is neither delivered nor silenced.
+	// UndeliveredCount is the number of instances with a notification that is neither delivered nor silenced. It stays
+	// positive while the rule catches up with the windows that waited for such notifications.
 	UndeliveredCount int    `json:"undelivered_count,omitempty"`
 	DeliveryError    string `json:"delivery_error,omitempty"`
 }
@@ -86,11 +87,11 @@ type AlertList struct {
 type AlertInstance struct {
 	State       AlertState `json:"state"`
 	Fingerprint string     `json:"fingerprint,omitempty"`
-	// Labels are the row's columns that no aggregate computes, and those of the rule. Values are the other columns, as of StartsAt.
+	// Labels are the row's group keys and the columns that no aggregate computes, and those of the rule. Values are the other columns, as of StartsAt.
 	Labels map[string]string `json:"labels,omitempty"`
 	Values map[string]string `json:"values,omitempty"`
 	// ActiveAt, StartsAt and EndsAt are the ends of the windows in which the instance appeared, fired and was resolved.
-	// The last two are not before the save of the rule.
+	// The last two are not before the save of the rule, unless their window was overdue then.
 	ActiveAt time.Time `json:"active_at"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
 	EndsAt   time.Time `json:"ends_at,omitzero"`

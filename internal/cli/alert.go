@@ -217,7 +217,7 @@ func (c *alertGetCommand) Run(ctx context.Context, streams Streams) error {
 		return err
 	}
 	if fmt.Fprintln(streams.Output); alert.TruncatedCount > 0 {
-		streams.printNotice("Warning: %s of the result are beyond the limit on instances.", formatCount(int64(alert.TruncatedCount), "row"))
+		streams.printNotice("Warning: %s of the result are beyond the limit on instances, or have the labels of another row.", formatCount(int64(alert.TruncatedCount), "row"))
 	}
 	return writeInstances(streams.Output, alert.Instances)
 }

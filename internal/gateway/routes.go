@@ -44,7 +44,7 @@ func (s *Server) registerRoutes(admin *adminapi.API, dashboards *queryapi.Dashbo
 	s.handleTenant("GET /v1/searches/{id}", tenant.ScopeRead, s.paceControlRequests(searches.ServeGet))
 	s.handleTenant("PUT /v1/searches/{id}", tenant.ScopeQuery, s.paceControlRequests(searches.ServePut))
 	s.handleTenant("DELETE /v1/searches/{id}", tenant.ScopeQuery, s.paceControlRequests(searches.ServeDelete))
-	s.registerAlertRoutes(s.queryAPI.NewAlerts(s.evaluator))
+	s.registerAlertRoutes(s.queryAPI.NewAlerts(s.Metastore.DocumentStore, s.evaluator, s.config.TLSCertFile != ""))
 
 	s.mux.AddRoute("GET /{$}", serveWebAsset)
 	s.mux.AddRoute("GET /ui/{name...}", serveWebAsset)

@@ -94,7 +94,7 @@ func (c *Config) Validate() error {
 	case min(c.DrainDelay, c.DrainTimeout) < 0:
 		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
-	return cmp.Or(c.Ingest.Validate(), c.Query.Validate(), c.SignIn.Validate())
+	return cmp.Or(c.Ingest.Validate(), c.Query.Validate(), c.Alerts.Validate(), c.SignIn.Validate())
 }
 
 // Dependencies are the clients of the other roles.
@@ -173,7 +173,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	})
 	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
 	s.evaluator = alerting.New(n, config.Alerts, alerting.Dependencies{
-		Store: s.Metastore.DocumentStore, Views: s.Views, Query: s.Queries.Query, OpenReplyMemory: s.queryAPI.OpenReplyMemory,
+		Store: s.Metastore, Views: s.Views, Query: s.Queries.Query, OpenReplyMemory: s.queryAPI.OpenReplyMemory,
 	})
 	admin := adminapi.New(n, adminapi.Dependencies{
 		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,

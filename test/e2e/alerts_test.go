@@ -110,6 +110,7 @@ func TestAlerts(t *testing.T) {
 	for id, runScenario := range map[string]func(*alertingTenant){
 		"webhook": testWebhook, "pending": testPendingAndFailingRule, "alertmanager": testAlertmanager, "tables": testLimitedKeys,
 		"commands": testAlertCommands, "deleted-tenant": testDeletedTenant, "deleted-events": testDeletedEvents,
+		"alertmanager-pair": testAlertmanagerPair,
 	} {
 		scenarios.Go(func() {
 			t.Run(id, func(t *testing.T) {
@@ -168,13 +169,18 @@ func testPendingAndFailingRule(a *alertingTenant) {
 	failed := a.waitForState(api.AlertError)
 	require.Contains(a.t, failed.Reason, "cart")
 	require.Equal(a.t, api.AlertFiring, failed.Instances[0].State)
-	a.waitForNotifications("cart firing")
+	require.Len(a.t, failed.Instances, 1)
+	a.waitForNotifications("cart firing", " firing")
+	health := a.receiver.List()[1]
+	require.Equal(a.t, map[string]string{"alertname": "errors", "zorvane_tenant": a.id, "zorvane_health": "degraded"}, health.Labels)
+	require.Contains(a.t, health.Annotations, "failed_windows")
+	require.NotContains(a.t, fmt.Sprint(health), "cart")
 	require.NoError(a.t, a.DeleteAlert(a.t.Context(), "errors"))
-	a.waitForNotifications("cart firing", "cart resolved")
+	a.waitForNotifications("cart firing", " firing", "cart resolved", " resolved")
 }
 
-// startAlertmanager returns the URL of an Alertmanager that sends every alert to webhookURL at once.
-func startAlertmanager(t *testing.T, webhookURL string) string {
+// startAlertmanager returns the URL of an Alertmanager that sends every alert to webhookURL at once. arguments replace the flag that disables clustering.
+func startAlertmanager(t *testing.T, webhookURL string, arguments ...string) string {
 	program, err := exec.LookPath("prometheus-alertmanager")
 	if err != nil {
 		t.Skip("prometheus-alertmanager is not on PATH")
@@ -184,7 +190,10 @@ func startAlertmanager(t *testing.T, webhookURL string) string {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "config.yml"), []byte(configuration), 0o600))
 	address, err := freeport.Probe("127.0.0.1:0")
 	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), program, "--config.file=config.yml", "--storage.path=data", "--cluster.listen-address=", "--web.listen-address="+address.String())
+	if arguments == nil {
+		arguments = []string{"--cluster.listen-address="}
+	}
+	command := exec.CommandContext(t.Context(), program, append(arguments, "--config.file=config.yml", "--storage.path=data", "--web.listen-address="+address.String())...)
 	command.Dir = directory
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
@@ -236,6 +245,12 @@ func testLimitedKeys(a *alertingTenant) {
 			require.NotContains(t, string(reply), "FROM logs", path)
 		}
 	}
+	unusedItemRule := api.AlertRule{ID: "unused", Title: "Unused item", SQL: "WITH unused AS (SELECT 1 FROM logs) SELECT name FROM spans"}
+	_, err = limited.PutAlert(ctx, unusedItemRule)
+	require.Equal(t, http.StatusForbidden, client.GetStatus(err))
+	a.putRule(unusedItemRule)
+	_, err = limited.GetAlert(ctx, "unused")
+	require.Equal(t, http.StatusForbidden, client.GetStatus(err))
 	requireNoSecret("/v1/alerts", "/v1/silences", "/v1/queries")
 	a.putRule(spansRule)
 	a.waitForNotifications("secret firing", "secret resolved")

@@ -228,7 +228,10 @@ func TestFailedWindowDoesNotSkipTheOtherWindowsOfAnOutage(t *testing.T) {
 	h.waitForEvaluation(owner, firstEnd.Add(alertWindow))
 	history, err := owner.GetAlertHistory(t.Context(), "errors")
 	require.NoError(t, err)
-	require.Len(t, history.Instances, 1)
+	require.Len(t, history.Instances, 2)
+	require.Equal(t, map[string]string{"status": "503"}, history.Instances[0].Labels)
+	require.Equal(t, map[string]string{"zorvane_health": "degraded"}, history.Instances[1].Labels)
+	require.True(t, history.Instances[1].StartsAt.Equal(firstEnd))
 }
 
 // A read waits for a frozen object store for longer than a short query_timeout.

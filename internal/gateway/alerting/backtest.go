@@ -41,6 +41,9 @@ func (e *Evaluator) RunTest(ctx context.Context, owner *tenant.Tenant, rule *Rul
 	queryCtx, cancel := context.WithTimeout(ctx, timeout.Duration())
 	defer cancel()
 	outcome := &api.AlertTestResult{Step: tenant.Duration(step), Warnings: rule.listWarnings()}
+	if step > s.every && rule.For > 0 {
+		outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("the windows are %v apart, so a row that is absent between two of them can seem to last for %v", outcome.Step, rule.For))
+	}
 	var state State
 	var current *result
 	var err error
@@ -64,7 +67,7 @@ func (e *Evaluator) RunTest(ctx context.Context, owner *tenant.Tenant, rule *Rul
 		}
 	}
 	if maxTruncatedCount > 0 {
-		outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("up to %d rows of a result were beyond the limit on a rule's instances", maxTruncatedCount))
+		outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("up to %d rows of a result were beyond the limit on a rule's instances, or had the labels of another row", maxTruncatedCount))
 	}
 	outcome.Warnings, outcome.Instances = append(outcome.Warnings, current.warnings...), []api.AlertInstance{}
 	for _, i := range slices.Backward(state.Instances) {

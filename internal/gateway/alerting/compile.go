@@ -3,6 +3,7 @@ package alerting
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -70,13 +71,25 @@ func (e *Evaluator) CompileRule(ctx context.Context, owner *tenant.Tenant, keyTa
 	if compiled.Explain {
 		return nil, newInvalidRuleError("sql starts with EXPLAIN: expected a SELECT")
 	}
-	for index := range compiled.Columns {
-		if compiled.IsOutputMeasure(index) {
-			rule.MeasureColumns = append(rule.MeasureColumns, index)
-		}
+	analysis, err := analyzeStatement(&rule.AlertRule)
+	if err != nil {
+		return nil, err
 	}
+	rule.MeasureColumns = analysis.measureColumns
 	if err := rule.validate(compiled.Columns, e.guard); err != nil {
 		return nil, newInvalidRuleError("%v", err)
+	} else if len(analysis.defects) > 0 {
+		return nil, newInvalidRuleError("%s", strings.Join(analysis.defects, "; "))
 	}
 	return rule, nil
+}
+
+// analyzeRule is analyzeStatement in a turn of the tenant at the CPU.
+func (e *Evaluator) analyzeRule(ctx context.Context, tenantID string, rule *Rule) (statementAnalysis, error) {
+	slot, err := e.cpuSlots.NewJob(tenantID, tenant.DefaultWeight).Acquire(ctx)
+	if err != nil {
+		return statementAnalysis{}, err
+	}
+	defer slot.Release()
+	return analyzeStatement(&rule.AlertRule)
 }

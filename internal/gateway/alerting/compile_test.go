@@ -39,17 +39,23 @@ func TestLabelsAreTheColumnsThatNoAggregateComputes(t *testing.T) {
 	checkLabels("SELECT count(*) AS n FROM logs HAVING n = 0")
 	checkLabels("SELECT max(message) AS m, upper(service) AS s, 1.0 * count(*) / 2 AS r, 'page' AS severity FROM logs GROUP BY service", "s", "severity")
 	checkLabels("SELECT _time, host FROM logs WHERE level = 'fatal'", "_time", "host")
+	checkLabels("SELECT DISTINCT service, status, n FROM "+counts, "service", "status")
 	checkLabels("SELECT DISTINCT host FROM logs", "host")
-	checkLabels("SELECT n, status FROM "+counts+" WHERE n > 1", "status")
+	checkLabels("SELECT n, status, service FROM "+counts+" WHERE n > 1", "status", "service")
 	checkLabels("SELECT * FROM "+counts+" WHERE n > 1", "service", "status")
 	checkLabels("SELECT service, sum(n) AS total FROM "+counts+" GROUP BY 1", "service")
 	checkLabels("SELECT status, n / sum(n) OVER () AS share FROM "+counts, "status")
 	checkLabels("SELECT status, count(*) AS n, rank() OVER (ORDER BY count(*)) AS r FROM logs GROUP BY 1", "status")
 	checkLabels("SELECT a.n, b.status, b.n AS m, service FROM "+counts+" a JOIN "+counts+" b USING (service)", "status", "service")
-	checkLabels("SELECT b.status, b.n, count(*) AS c FROM spans s JOIN "+counts+" b ON s.service = lower(b.service) GROUP BY 1, 2", "status")
+	checkLabels("SELECT b.status, b.n, count(*) AS c FROM spans s JOIN "+counts+" b ON s.service = lower(b.service) GROUP BY 1, 2", "status", "n")
 	checkLabels("SELECT s.name, count(*) AS c FROM logs l JOIN spans s ON s.trace_id = l.trace_id GROUP BY 1", "name")
 	checkLabels("SELECT service, count(*) AS n FROM logs GROUP BY 1 UNION ALL SELECT name, 0 FROM spans", "service")
 	checkLabels("SELECT service, (SELECT count(*) FROM spans) AS total FROM logs GROUP BY 1", "service")
+	const registered = "CASE WHEN service IN (SELECT service FROM events) THEN service ELSE 'other' END AS s"
+	checkLabels("SELECT "+registered+", count(*) AS n FROM logs GROUP BY 1", "s")
+	checkLabels("SELECT "+registered+" FROM logs", "s")
+	checkLabels(simulatedSQL, "service")
+	checkLabels("SELECT * FROM ("+simulatedSQL+") WHERE incident > 1 ORDER BY 2 LIMIT 5", "service")
 	checkLabels("SELECT unnest(tags) AS tag FROM logs", "tag")
 	checkLabels("SELECT min(_time) AS first, service FROM "+"(SELECT _time, service FROM logs ORDER BY _time LIMIT 5) GROUP BY 2", "service")
 }
@@ -66,6 +72,31 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 		_, err := compileTestRule(t, valid)
 		require.NoError(t, err)
 	}
+	for _, valid := range []string{
+		"SELECT count(*) AS n FROM logs WHERE _time >= now() - INTERVAL 5 MINUTE AND _time > '2020-01-01'",
+		"SELECT count(*) AS n FROM logs WHERE CAST(created_at AS TIMESTAMP) < now() - INTERVAL 1 DAY",
+		"SELECT count(*) AS n FROM logs GROUP BY service ORDER BY n DESC LIMIT 1",
+		"SELECT max(n) AS n FROM (SELECT count(*) AS n FROM logs GROUP BY service)",
+		"SELECT service FROM logs GROUP BY service, host",
+		"SELECT service || host AS source, count(*) AS n FROM logs GROUP BY service, host",
+	} {
+		_, err := compileTestRule(t, api.AlertRule{SQL: valid})
+		require.NoError(t, err, valid)
+	}
+	checkRefusal("groups by service but does not select it", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs GROUP BY service HAVING n > 2"})
+	checkRefusal("groups by host but", api.AlertRule{SQL: "SELECT service, n FROM (SELECT service, host, count(*) AS n FROM logs GROUP BY 1, 2) WHERE n > 2"})
+	for _, clauses := range []string{
+		"WHERE job = 'backup' AND _time > now() - INTERVAL 24 HOUR HAVING n = 0", "WHERE now() - INTERVAL 1 DAY <= _time OR level = 'fatal'",
+		"WHERE _time BETWEEN now() - INTERVAL 1 DAY AND now()", "HAVING max(_time) < now() - INTERVAL 1 DAY",
+		"HAVING n > count(*) FILTER (WHERE _time > now() - INTERVAL 1 DAY)", "HAVING n > (SELECT count(*) FROM spans WHERE _time > now() - INTERVAL 1 DAY)",
+	} {
+		definition := api.AlertRule{SQL: "SELECT count(*) AS n FROM logs " + clauses}
+		checkRefusal("before now(), but each run reads only the last 5m", definition)
+		definition.Range = tenant.Duration(24 * time.Hour)
+		_, err := compileTestRule(t, definition)
+		require.NoError(t, err, clauses)
+	}
+	checkRefusal("reads only the last 5m", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs WHERE _time >= date_trunc('day', now())"})
 	checkRefusal("sql is empty", api.AlertRule{})
 	checkRefusal("position 8", api.AlertRule{SQL: "SELECT FROM logs"})
 	checkRefusal("region", api.AlertRule{SQL: "SELECT 1 FROM logs WHERE region = $region"})
@@ -89,15 +120,18 @@ func TestScheduleCatchesUpWithoutGapsAndSurvivesAClockThatIsSetBack(t *testing.T
 		s := rule.getSchedule("acme")
 		latest := s.findLastDueEnd(now)
 		require.WithinRange(t, latest, now.Add(-time.Minute-definition.every), now.Add(-time.Minute))
-		for end := s.findLastDueEnd(now.Add(-15 * time.Minute)); end.Before(latest); {
-			next, hasSkipped := s.findNextEnd(end, now)
-			require.False(t, hasSkipped)
-			require.WithinRange(t, next, end.Add(definition.every), getEarlierTime(latest, end.Add(max(definition.every, definition.window/2))))
+		oldest := latest.Add(-maxCatchUpSteps * definition.every)
+		for end := oldest; end.Before(latest); end = end.Add(definition.every) {
+			require.Equal(t, end, s.findCatchUpEnd(end, now))
+			require.Equal(t, end.Add(definition.every), s.findNextEnd(end, now))
+		}
+		end, stepCount := s.findCatchUpEnd(latest.Add(-30*24*time.Hour), now), 0
+		for ; end.Before(oldest); stepCount++ {
+			next := s.findCatchUpEnd(s.findNextEnd(end, now), now)
+			require.WithinRange(t, next, end.Add(definition.every), end.Add(max(definition.every, definition.window/2)))
 			end = next
 		}
-		_, hasSkipped := s.findNextEnd(latest.Add(-24*time.Hour), now)
-		require.True(t, hasSkipped)
-		next, _ := s.findNextEnd(latest.Add(24*time.Hour), now)
-		require.Equal(t, latest.Add(definition.every), next)
+		require.Equal(t, []any{oldest, maxCatchUpSteps}, []any{end, stepCount})
+		require.Equal(t, latest.Add(definition.every), s.findNextEnd(latest.Add(24*time.Hour), now))
 	}
 }

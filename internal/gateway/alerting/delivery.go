@@ -22,8 +22,6 @@ const (
 	minDeliveryDelay, maxDeliveryDelay = time.Second, 30 * time.Second
 	// silencePollInterval is how often a silenced instance checks whether its silence has ended.
 	silencePollInterval = 2 * time.Second
-	// resendInterval is how often an Alertmanager gets the firing instances again, since it forgets them when it restarts.
-	resendInterval = time.Minute
 	// A tenant has at most maxTenantSendCount requests in flight, and maxDestinationSendCount to one destination.
 	maxTenantSendCount, maxDestinationSendCount = 64, 8
 )
@@ -65,98 +63,64 @@ func (s *sendSlots) runInSlot(ctx context.Context, destination api.AlertDestinat
 	return send()
 }
 
-// notification is one step in the delivery of an instance.
-type notification struct {
-	instance
-	// outcome is the Delivery of the instance after the step.
-	outcome delivery
-}
-
-// planNotifications returns the next step for each fingerprint that has one, so that a destination gets those of one fingerprint in order.
-func (s *State) planNotifications(ruleID string, silences []Silence, now time.Time, resends bool) (planned []notification) {
-	fingerprints := map[string]bool{}
-	for _, i := range s.Instances {
-		step := notification{instance: i, outcome: deliveredFiring}
-		switch {
-		case fingerprints[i.Fingerprint] || !i.isUndelivered() && (!resends || i.getState() != api.AlertFiring):
-			continue
-		case isSilenced(silences, ruleID, &i, now):
-			if step.outcome = deliverySilenced; i.isActive() {
-				continue
-			}
-		case i.Delivery == deliveredFiring && !i.isActive():
-			step.outcome = deliveredResolution
-		}
-		planned, fingerprints[i.Fingerprint] = append(planned, step), true
-	}
-	return planned
-}
-
-// markDelivered applies the outcomes of done to the instances that still exist, and reports whether that changed s.
-func (s *State) markDelivered(done []notification) (hasChanged bool) {
-	for _, step := range done {
-		index := slices.IndexFunc(s.Instances, func(i instance) bool {
-			return i.Fingerprint == step.Fingerprint && i.StartsAt.Equal(step.StartsAt) && i.Delivery == step.Delivery
-		})
-		if index >= 0 && step.outcome != step.Delivery {
-			s.Instances[index].Delivery, hasChanged = step.outcome, true
-		}
-	}
-	return hasChanged
-}
-
-// hasDeliveries reports whether a notification is or may become due without a change of s.
-func (s *State) hasDeliveries() bool {
-	return s.Notifier.hasDestination() && slices.ContainsFunc(s.Instances, func(i instance) bool {
-		return i.isUndelivered() || s.Notifier.Alertmanager != "" && i.getState() == api.AlertFiring
-	})
-}
-
-// requestDeliveryLocked starts or wakes the goroutine that delivers the rule's notifications.
+// requestDeliveryLocked starts or wakes a goroutine for each destination with notifications, so that none delays another.
 func (r *ruleRunner) requestDeliveryLocked() {
-	switch {
-	case r.isDelivering:
-		select {
-		case r.deliveryRequests <- struct{}{}:
-		default:
+	for _, requests := range r.deliveryRequests {
+		signal(requests)
+	}
+	for _, destination := range r.state.listDestinations() {
+		if r.deliveryRequests[destination] == nil && r.state.hasDeliveries(destination, r.tenant.GetTime()) {
+			requests := make(chan struct{}, 1)
+			r.deliveryRequests[destination] = requests
+			r.tenant.tasks.Go(func() { r.runDeliveries(destination, requests) })
 		}
-	case r.state.hasDeliveries():
-		r.isDelivering = true
-		r.tenant.tasks.Go(r.runDeliveries)
 	}
 }
 
-// runDeliveries sends notifications while the state has any.
-func (r *ruleRunner) runDeliveries() {
+// signal fills the buffer of requests, which has room for one signal.
+func signal(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}
+
+// runDeliveries sends notifications to destination while the state has any.
+func (r *ruleRunner) runDeliveries(destination api.AlertDestination, requests <-chan struct{}) {
 	t := r.tenant
-	var resentAt, retryAt time.Time
-	var failedDestination api.AlertDestination
+	var retryAt time.Time
+	var resends resendSchedule
 	for delay := minDeliveryDelay; t.lifetime.Err() == nil; {
 		t.mutex.Lock()
 		state, silences := r.state, t.silences
-		if r.isDelivering = state.hasDeliveries(); !r.isDelivering {
+		hasDeliveries := state.hasDeliveries(destination, t.GetTime())
+		if !state.hasDeliveries(state.Notifier.AlertDestination, t.GetTime()) {
 			r.undeliveredCount, r.deliveryErr = 0, nil
+		}
+		if !hasDeliveries {
+			delete(r.deliveryRequests, destination)
 			t.mutex.Unlock()
 			return
 		}
 		t.mutex.Unlock()
-		destination, wait := state.Notifier.AlertDestination, silencePollInterval
-		resends := destination.Alertmanager != "" && time.Since(resentAt) >= resendInterval
-		planned := r.planDeliveries(&state, silences, resends)
-		if destination == failedDestination && time.Now().Before(retryAt) {
+		to, wait, isResend := state.Notifier, silencePollInterval, destination.Alertmanager != "" && resends.isDue()
+		to.AlertDestination = destination
+		planned := r.planDeliveries(&state, destination, silences, isResend)
+		if time.Now().Before(retryAt) {
 			wait = time.Until(retryAt)
 		} else if len(planned) > 0 {
-			done, err := r.sendNotifications(state.Notifier, planned)
+			done, err := r.sendNotifications(to, planned)
 			r.recordDeliveries(destination, done, err)
 			if err != nil {
-				failedDestination, retryAt, delay = destination, time.Now().Add(delay/2+rand.N(delay/2)), min(2*delay, maxDeliveryDelay)
-			} else if delay = minDeliveryDelay; resends {
-				resentAt = time.Now()
+				retryAt, delay = time.Now().Add(delay/2+rand.N(delay/2)), min(2*delay, maxDeliveryDelay)
+			} else {
+				delay = minDeliveryDelay
+				resends.recordRequest(done, isResend)
 			}
 			continue
 		}
 		select {
-		case <-r.deliveryRequests:
+		case <-requests:
 		case <-time.After(wait):
 		case <-t.lifetime.Done():
 		}
@@ -164,8 +128,11 @@ func (r *ruleRunner) runDeliveries() {
 }
 
 // planDeliveries is planNotifications, and also sets undeliveredCount. It takes a turn at the CPU, since it compares each instance with each silence.
-func (r *ruleRunner) planDeliveries(state *State, silences []Silence, resends bool) []notification {
+func (r *ruleRunner) planDeliveries(state *State, destination api.AlertDestination, silences []Silence, resends bool) []notification {
 	t, now, undeliveredCount := r.tenant, r.tenant.GetTime(), 0
+	if destination != state.Notifier.AlertDestination {
+		return state.planFormerResolutions(destination, now)
+	}
 	slot, err := t.cpuSlots.NewJob(t.ref.ID, tenant.DefaultWeight).Acquire(t.lifetime)
 	if err != nil {
 		return nil
@@ -199,17 +166,20 @@ func (r *ruleRunner) sendNotifications(to notifier, planned []notification) (don
 	}
 	// In a fixed order, a message that the webhook always refuses would hold back the later ones.
 	rand.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
+	if index := slices.IndexFunc(requests, func(steps []notification) bool { return steps[0].isHealthAlert() }); index > 0 {
+		requests[0], requests[index] = requests[index], requests[0]
+	}
 	var mutex sync.Mutex // Guards done.
 	group, ctx := errgroup.WithContext(t.lifetime)
 	group.SetLimit(maxDestinationSendCount)
 	for _, steps := range requests {
 		group.Go(func() error {
 			return t.sendSlots.runInSlot(ctx, to.AlertDestination, func() error {
-				err := r.sendRequest(to, steps)
+				sent, err := r.sendRequest(to, steps)
 				if err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
-					done = append(done, steps...)
+					done = append(done, sent...)
 				}
 				return err
 			})
@@ -220,11 +190,18 @@ func (r *ruleRunner) sendNotifications(to notifier, planned []notification) (don
 }
 
 // sendRequest first checks the claim, so that a gateway that was paused does not report a firing that its successor has resolved.
-func (r *ruleRunner) sendRequest(to notifier, steps []notification) error {
+// It omits the steps that have become obsolete while they waited for a slot, and returns the others.
+func (r *ruleRunner) sendRequest(to notifier, steps []notification) (sent []notification, _ error) {
 	t := r.tenant
 	err := t.noteFencing(t.Store.CheckAlertClaim(t.lifetime, t.shard.claim))
 	if err != nil {
-		return err
+		return nil, err
+	}
+	t.mutex.Lock()
+	state := r.state
+	t.mutex.Unlock()
+	if steps = slices.DeleteFunc(steps, func(step notification) bool { return !state.maySend(to.AlertDestination, step, t.GetTime()) }); len(steps) == 0 {
+		return nil, nil
 	}
 	alerts := make([]notify.Alert, len(steps))
 	for index, step := range steps {
@@ -240,7 +217,7 @@ func (r *ruleRunner) sendRequest(to notifier, steps []notification) error {
 		label = "failed"
 	}
 	t.metrics.notifications.WithLabelValues(label).Add(float64(len(steps)))
-	return err
+	return steps, err
 }
 
 func (r *ruleRunner) buildAlert(to notifier, step notification) notify.Alert {
@@ -250,10 +227,6 @@ func (r *ruleRunner) buildAlert(to notifier, step notification) notify.Alert {
 	}
 	if to.Description != "" {
 		alert.Annotations["description"] = to.Description
-	}
-	if len(step.Labels) == 0 && step.Fingerprint != computeFingerprint(r.tenant.ref.ID, r.id, nil) { // The instance is anonymized.
-		maps.Copy(alert.Labels, to.Labels)
-		alert.Labels[erasedLabel] = step.Fingerprint
 	}
 	maps.Copy(alert.Labels, step.Labels)
 	maps.Copy(alert.Annotations, step.Values)
@@ -265,15 +238,21 @@ func (r *ruleRunner) buildAlert(to notifier, step notification) notify.Alert {
 
 // recordDeliveries marks the steps that are done. The marks hold even if they cannot be stored yet, since losing one only repeats a notification.
 func (r *ruleRunner) recordDeliveries(destination api.AlertDestination, done []notification, deliveryErr error) {
-	r.updateMutex.Lock()
-	r.tenant.mutex.Lock()
-	r.state, r.deliveryErr = r.state.clone(), deliveryErr
-	if r.state.Notifier.AlertDestination == destination && r.state.markDelivered(done) {
-		r.isUnsaved = true
+	t, now := r.tenant, r.tenant.GetTime()
+	t.mutex.Lock()
+	isFormer := destination != r.state.Notifier.AlertDestination
+	if !isFormer {
+		r.deliveryErr = deliveryErr
 	}
-	r.tenant.mutex.Unlock()
-	r.updateMutex.Unlock()
-	if len(done) > 0 {
-		_ = r.updateState(func(*State, int64) {}) // The next evaluation repeats a failed write, and reports it.
+	t.mutex.Unlock()
+	// The next evaluation repeats a failed write, and reports it.
+	if r.applyUnsavedChange(func(s *State) { s.markDelivered(destination, done, now) }) {
+		_ = r.updateState(nil)
+	}
+	if isFormer && deliveryErr != nil {
+		_ = r.updateState(func(s *State, _ changeInput) error {
+			s.abandonResolutions(destination, now.Add(-maxFinalDeliveryTime))
+			return nil
+		})
 	}
 }

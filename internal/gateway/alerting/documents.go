@@ -89,8 +89,7 @@ func (t *tenantRunner) applyStatesLocked(definitions map[string]json.RawMessage,
 		if definition == nil {
 			continue
 		}
-		var state State
-		if err := json.Unmarshal(definition, &state); err != nil {
+		if state, err := decodeState(definition, t.ref.ID, id); err != nil {
 			t.node.Logger.Error("skipped an alert state that cannot be decoded", "tenant", t.ref.ID, "id", id, "error", err)
 		} else {
 			t.getRunnerLocked(id).state = state

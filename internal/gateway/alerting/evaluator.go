@@ -7,10 +7,13 @@
 //  1. A window is evaluated only on a snapshot with every event that was acknowledged before the window was due.
 //  2. Only the result of such an evaluation, or a change of the rule, makes a transition.
 //  3. A transition is stored before it is sent, and is sent until its delivery is stored.
+//  4. No window that ends before an evaluated one is evaluated, except by a new owner, and then not before the last transition.
+//  5. The destination gets the transitions of a run without faults, or the rule's health alert.
 package alerting
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -48,6 +51,43 @@ var errUnknownLag = apierror.New(apierror.Unavailable, "ingest_not_visible", "th
 // Config holds the flags of alerts.
 type Config struct {
 	AllowedNetworks []netip.Prefix `name:"alert-allowed-networks" placeholder:"CIDR" help:"Loopback, private or link-local networks to which every tenant's alerts may be sent, comma-separated (default: none)."`
+	ErasureTimeout  time.Duration  `name:"alert-erasure-timeout" default:"1h" help:"Time for which an alert keeps labels from before a deletion of events, in order to deliver its notifications. The deletion is not erased meanwhile."`
+}
+
+// Validate returns an error that names the first invalid flag.
+func (c *Config) Validate() error {
+	if c.ErasureTimeout <= 0 {
+		return fmt.Errorf("--alert-erasure-timeout is %v: expected a positive duration", c.ErasureTimeout)
+	}
+	return nil
+}
+
+// Store is the part of [metastore.Client] that an Evaluator uses.
+type Store interface {
+	ReadMemberClocks(context.Context) ([]time.Time, error)
+	ClaimAlertShards(ctx context.Context, nodeName string, shards []int) (int64, []metastore.AlertProgress, error)
+	CheckAlertClaim(context.Context, metastore.AlertClaim) error
+	SaveAlertProgress(context.Context, map[metastore.AlertClaim]metastore.AlertProgress) ([]metastore.AlertClaim, error)
+	WriteAlertStates(context.Context, metastore.AlertClaim, tenant.Ref, map[string]json.RawMessage) error
+	GetDocument(ctx context.Context, kind metastore.DocumentKind, owner tenant.Ref, id string) (metastore.Document, error)
+	UpdateDocument(ctx context.Context, kind metastore.DocumentKind, owner tenant.Ref, id string, update func(json.RawMessage) (json.RawMessage, error)) error
+	ScanDocuments(context.Context, metastore.DocumentKind, func(tenant.Ref) bool) (map[tenant.Ref]metastore.EncodedDocuments, int64, error)
+	FollowDocuments(context.Context, metastore.DocumentKind, func(tenant.Ref) bool, func(map[tenant.Ref]metastore.EncodedDocuments, bool))
+	DecodeDocuments(context.Context, tenant.Ref, metastore.EncodedDocuments) (map[string]json.RawMessage, error)
+	ListDeletions(context.Context, tenant.Ref) ([]metastore.DeletionRecord, error)
+}
+
+// Views is the part of [metastore.Watcher] that an Evaluator uses.
+type Views interface {
+	GetView() *clusterview.View
+	Refresh(context.Context) (*clusterview.View, error)
+}
+
+// sender is implemented by [notify.Sender].
+type sender interface {
+	SendToWebhook(ctx context.Context, webhookURL, externalURL string, alert notify.Alert) error
+	SendToAlertmanager(ctx context.Context, baseURL string, alerts []notify.Alert, now time.Time) error
+	Close()
 }
 
 // QueryFunc runs a query on its tenant's coordinator.
@@ -55,8 +95,8 @@ type QueryFunc func(context.Context, *queryclient.Request) (*queryclient.Respons
 
 // Dependencies are the collaborators of an Evaluator.
 type Dependencies struct {
-	Store metastore.DocumentStore
-	Views *metastore.Watcher
+	Store Store
+	Views Views
 	Query QueryFunc
 	// OpenReplyMemory returns an empty reservation in the gateway's budget for the results of queries.
 	OpenReplyMemory func(*tenant.Tenant) (reserve func(byteCount int) error, release func())
@@ -67,8 +107,10 @@ type Evaluator struct {
 	Dependencies
 	node    *node.Node
 	guard   *notify.Guard
-	sender  *notify.Sender
+	sender  sender
 	metrics *metrics
+	// erasureTimeout is Config.ErasureTimeout.
+	erasureTimeout time.Duration
 	// cpuSlots bounds the compilation of statements and the decoding of results.
 	cpuSlots *fairqueue.Scheduler
 	tasks    sync.WaitGroup
@@ -107,7 +149,7 @@ func (s *shard) getResumeTime(tenantID string) time.Time {
 // New returns the evaluator of the gateway n, and adds the procedures that gateways call on each other to n.Mux.
 func New(n *node.Node, config Config, dependencies Dependencies) *Evaluator {
 	e := &Evaluator{
-		Dependencies: dependencies, node: n, guard: notify.NewGuard(config.AllowedNetworks), stopFollowers: func() {},
+		Dependencies: dependencies, node: n, guard: notify.NewGuard(config.AllowedNetworks), stopFollowers: func() {}, erasureTimeout: config.ErasureTimeout,
 		cpuSlots: fairqueue.NewCPUScheduler(runtime.GOMAXPROCS(0)/4, cpuCredit), tenants: map[tenant.Ref]*tenantRunner{},
 	}
 	e.sender, e.metrics = notify.NewSender(e.guard), newMetrics(n.Metrics, e)
@@ -261,7 +303,8 @@ func (e *Evaluator) applyTenants(view *clusterview.View) {
 	}
 }
 
-// saveProgress stores the progress of the shards that have rules, which also detects the fenced ones. It removes idle tenants and ended silences.
+// saveProgress stores the progress of the shards that have rules, which also detects the fenced ones. It removes idle tenants and ended silences,
+// and starts the maintenance of the rules' states.
 func (e *Evaluator) saveProgress(ctx context.Context) error {
 	// Most tenants' evaluations are done by then, and need no entry of their own.
 	now := e.GetTime().Add(-lateAfter).UTC().Truncate(time.Second)
@@ -274,6 +317,7 @@ func (e *Evaluator) saveProgress(ctx context.Context) error {
 	})
 	for _, t := range e.tenants {
 		t.deleteEndedSilences()
+		t.requestMaintenance()
 		if reached, hasRules := t.getProgress(now); hasRules && t.shard.hasRules {
 			if _, exists := progress[t.shard.claim]; !exists {
 				progress[t.shard.claim] = metastore.AlertProgress{Time: now, LateTenants: map[string]time.Time{}}

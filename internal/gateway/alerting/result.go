@@ -27,9 +27,11 @@ type row struct {
 // result is the outcome of a rule's query over one window.
 type result struct {
 	// rows has the first row with each fingerprint.
-	rows     []row
-	snapshot int64
-	warnings []string
+	rows []row
+	// mergedCount is the number of other rows that have values, which no instance reports.
+	mergedCount int
+	snapshot    int64
+	warnings    []string
 }
 
 // queryWindow runs rule over the window that ends at end, on a snapshot of at least minSnapshot.
@@ -52,11 +54,11 @@ func (e *Evaluator) queryWindow(ctx context.Context, owner *tenant.Tenant, rule 
 		return nil, err
 	}
 	defer slot.Release()
-	decoded.rows = decodeRows(owner.ID, rule, response)
+	decoded.rows, decoded.mergedCount = decodeRows(owner.ID, rule, response)
 	return decoded, nil
 }
 
-func decodeRows(tenantID string, rule *Rule, response *queryclient.Response) (rows []row) {
+func decodeRows(tenantID string, rule *Rule, response *queryclient.Response) (rows []row, mergedCount int) {
 	fingerprints := map[string]bool{}
 	for _, cells := range gjson.ParseBytes(response.Result.Rows).ForEach {
 		decoded := row{labels: map[string]string{}, values: map[string]string{}}
@@ -71,9 +73,11 @@ func decodeRows(tenantID string, rule *Rule, response *queryclient.Response) (ro
 		}
 		if decoded.fingerprint = computeFingerprint(tenantID, rule.ID, decoded.labels); !fingerprints[decoded.fingerprint] {
 			rows, fingerprints[decoded.fingerprint] = append(rows, decoded), true
+		} else if len(rule.MeasureColumns) > 0 { // Without values, the rows are equal.
+			mergedCount++
 		}
 	}
-	return rows
+	return rows, mergedCount
 }
 
 // formatCell returns a copy of the cell's text. A long one is shortened, and ends with its hash, so that it stays distinct.

@@ -20,9 +20,10 @@ import (
 const (
 	nameLabel   = "alertname"
 	tenantLabel = "zorvane_tenant"
-	// erasedLabel has the random fingerprint of an anonymized instance. An Alertmanager tells alerts apart only by their labels.
-	erasedLabel = "zorvane_erased"
 )
+
+// erasedLabel occurs only in instances that the release of cluster version 3 has stored.
+const erasedLabel = "zorvane_erased"
 
 const (
 	// minEvery is the width of the narrowest slice. Windows that end at its multiples cut no slice.
@@ -44,8 +45,20 @@ type Rule struct {
 	CreatedAt time.Time       `json:"created_at"`
 	UpdatedAt time.Time       `json:"updated_at"`
 	UpdatedBy string          `json:"updated_by"`
+	// PreviousDelay is the longest Delay of the versions that this one has replaced within previousDelayLifetime.
+	PreviousDelay tenant.Duration `json:"previous_delay,omitempty"`
 	// ExternalURL is the address of the web UI for the links in notifications.
 	ExternalURL string `json:"external_url"`
+}
+
+// previousDelayLifetime is the time after which the stored progress is expected to have passed the save of a rule.
+const previousDelayLifetime = time.Hour
+
+// ReplaceVersion makes r the successor of previous.
+func (r *Rule) ReplaceVersion(previous *Rule) {
+	if r.CreatedAt, r.PreviousDelay = previous.CreatedAt, previous.Delay; r.UpdatedAt.Sub(previous.UpdatedAt) < previousDelayLifetime {
+		r.PreviousDelay = max(previous.Delay, previous.PreviousDelay)
+	}
 }
 
 // AllowsTables reports whether a key that may use keyTables may read each of tables.
@@ -89,7 +102,7 @@ func (r *Rule) checkNames(columns []string) error {
 	if len(columns) > maxColumnCount || len(r.Labels) > maxLabelCount {
 		return fmt.Errorf("the rule has %d columns and %d labels: the limits are %d and %d", len(columns), len(r.Labels), maxColumnCount, maxLabelCount)
 	}
-	earlierNames := map[string]string{nameLabel: nameLabel, tenantLabel: tenantLabel, erasedLabel: erasedLabel}
+	earlierNames := map[string]string{nameLabel: nameLabel, tenantLabel: tenantLabel, healthLabel: healthLabel}
 	for _, name := range slices.Concat(columns, slices.Sorted(maps.Keys(r.Labels))) {
 		converted := name
 		if r.Alertmanager != "" {
@@ -122,7 +135,7 @@ type schedule struct {
 	every, delay time.Duration
 	// phase spreads the rules with one interval over it.
 	phase time.Duration
-	// maxStep is the greatest distance between two windows that are evaluated while the rule catches up.
+	// maxStep is the greatest distance between two windows that are evaluated while the rule is over maxCatchUpSteps behind.
 	maxStep time.Duration
 }
 
@@ -145,20 +158,28 @@ func (s schedule) findLastDueEnd(instant time.Time) time.Time {
 	return s.findLastEnd(instant.Add(-s.delay))
 }
 
-// maxCatchUpSteps bounds the evaluations with which a rule catches up. Older windows are skipped.
+// maxCatchUpSteps is the number of missed windows that are all evaluated. As many older ones are evaluated maxStep apart, and the rest are skipped.
 const maxCatchUpSteps = 120
 
-// findNextEnd returns the end of the window to evaluate after the one that ends at previous.
-func (s schedule) findNextEnd(previous, now time.Time) (end time.Time, hasSkipped bool) {
-	latest := s.findLastDueEnd(now)
-	switch oldest := latest.Add(-maxCatchUpSteps * s.maxStep); {
-	case !previous.Before(latest): // It is later if the clock was set back.
-		return latest.Add(s.every), false
-	case previous.Add(s.maxStep).Before(oldest):
-		return oldest, true
+// findCatchUpEnd returns end, which is that of the first window that is not done, or a later one if windows must be skipped.
+func (s schedule) findCatchUpEnd(end, now time.Time) time.Time {
+	oldest := s.findLastDueEnd(now).Add(-maxCatchUpSteps * s.every)
+	if !end.Before(oldest) {
+		return end
 	}
-	return getEarlierTime(s.findLastEnd(previous.Add(s.maxStep)), latest), false
+	return getEarlierTime(getLatestTime(s.findLastEnd(end.Add(s.maxStep-s.every)), oldest.Add(-maxCatchUpSteps*s.maxStep)), oldest)
 }
+
+// findNextEnd returns the end of the window that follows the one that ends at previous, which may be of another schedule.
+func (s schedule) findNextEnd(previous, now time.Time) time.Time {
+	if isClockSetBack(previous, now) {
+		previous = now.Add(-s.delay)
+	}
+	return s.findLastEnd(previous).Add(s.every)
+}
+
+// isClockSetBack reports whether a window that is done ends at a time that the clocks of two gateways cannot explain.
+func isClockSetBack(doneEnd, now time.Time) bool { return doneEnd.Sub(now) > lateAfter }
 
 func getEarlierTime(a, b time.Time) time.Time {
 	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)

@@ -2,12 +2,17 @@ package alerting
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -19,7 +24,7 @@ type Silence struct {
 }
 
 // NewSilence applies the defaults to definition, and validates it.
-func NewSilence(definition api.Silence, keyTables tenant.TableSet, now time.Time) (Silence, error) {
+func NewSilence(definition api.Silence, owner *tenant.Tenant, keyTables tenant.TableSet, now time.Time) (Silence, error) {
 	s := Silence{Silence: definition, KeyTables: keyTables}
 	s.StartsAt = cmp.Or(s.StartsAt, now.Truncate(time.Second)).UTC()
 	s.EndsAt, s.Duration = cmp.Or(s.EndsAt, s.StartsAt.Add(s.Duration.Duration())).UTC(), 0
@@ -31,15 +36,56 @@ func NewSilence(definition api.Silence, keyTables tenant.TableSet, now time.Time
 	case !s.EndsAt.After(getLatestTime(s.StartsAt, now)):
 		return s, fmt.Errorf("the silence ends at %s: expected a time in the future, and after starts_at", s.EndsAt.Format(time.RFC3339))
 	}
+	for name, expected := range s.Matchers {
+		if name == "" || strings.TrimSpace(name) != name || strings.ContainsAny(name[len(name)-1:], "!=~<>") {
+			return s, fmt.Errorf("the matcher %.100q is not the name of a label: a silence supports only equality, without operators or spaces", name)
+		} else if name == tenantLabel && expected != owner.ID {
+			return s, fmt.Errorf("the matcher %s is %.100q, but each of the tenant's alerts has %q", tenantLabel, expected, owner.ID)
+		}
+	}
 	return s, nil
+}
+
+// GetRuleID returns the ID of the only rule that s applies to, or "".
+func (s *Silence) GetRuleID() string { return s.Matchers[nameLabel] }
+
+// CheckSilenceLabels returns an error if s requires a label that no instance of rule can have.
+func (e *Evaluator) CheckSilenceLabels(ctx context.Context, tenantID string, s *Silence, rule *Rule) error {
+	analysis, err := e.analyzeRule(ctx, tenantID, rule)
+	if err != nil { // A rule that does not compile has no known labels.
+		return ctx.Err()
+	}
+	names := rule.listLabelNames(analysis)
+	for name, expected := range s.Matchers {
+		if expected != "" && !slices.ContainsFunc(names, func(label string) bool { return label == name || notify.ConvertName(label) == name }) {
+			return apierror.New(apierror.Invalid, "invalid_silence", "alert %q has no label %.100q, so nothing would be silenced: its labels are %s", rule.ID, name, strings.Join(names, ", "))
+		}
+	}
+	return nil
+}
+
+// findLabel returns the value of the label that has name, here or in an Alertmanager.
+func findLabel(labels map[string]string, name string) string {
+	if value, exists := labels[name]; exists || !strings.Contains(name, "_") {
+		return value
+	}
+	for _, original := range slices.Sorted(maps.Keys(labels)) {
+		if len(original)+1 >= len(name) && notify.ConvertName(original) == name {
+			return labels[original]
+		}
+	}
+	return ""
 }
 
 func (s *Silence) matches(ruleID string, i *instance, now time.Time) bool {
 	if now.Before(s.StartsAt) || !now.Before(s.EndsAt) || !AllowsTables(s.KeyTables, i.Tables) {
 		return false
 	}
+	if expected, exists := s.Matchers[nameLabel]; exists && expected != ruleID {
+		return false
+	}
 	for name, expected := range s.Matchers {
-		if name == nameLabel && expected != ruleID || name != nameLabel && name != tenantLabel && expected != i.Labels[name] {
+		if name != nameLabel && name != tenantLabel && expected != findLabel(i.Labels, name) {
 			return false
 		}
 	}

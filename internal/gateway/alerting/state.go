@@ -3,13 +3,12 @@ package alerting
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -19,10 +18,6 @@ const (
 	maxActiveBytes = 96 << 10
 	// maxGrowthBytes is how far newer values may take them beyond that. An instance whose values do not fit fires without them.
 	maxGrowthBytes = 32 << 10
-	// maxHistoryCount bounds the resolved instances that have no undelivered notification.
-	maxHistoryCount = 50
-	// stateSlackBytes is room for the changes that do not trim a state: the marks of deliveries.
-	stateSlackBytes = 32 << 10
 )
 
 // delivery is how far the notifications of an instance have come.
@@ -46,7 +41,12 @@ type instance struct {
 	StartsAt    time.Time         `json:"starts_at,omitzero"`
 	EndsAt      time.Time         `json:"ends_at,omitzero"`
 	Delivery    delivery          `json:"delivery,omitempty"`
-	// Tables and Snapshot are those from which Labels and Values were read.
+	// FiringSentAt and ResolutionSentAt are when an Alertmanager first accepted each.
+	FiringSentAt     time.Time `json:"firing_sent_at,omitzero"`
+	ResolutionSentAt time.Time `json:"resolution_sent_at,omitzero"`
+	// FormerDestinationIDs has those of State.FormerDestinations that have accepted the firing, and not yet the resolution.
+	FormerDestinationIDs []int `json:"former_destination_ids,omitempty"`
+	// Labels and Values were read from Tables, and no deletion up to Snapshot has affected them since.
 	Tables   []tenant.Table `json:"tables,omitempty"`
 	Snapshot int64          `json:"snapshot"`
 }
@@ -69,14 +69,6 @@ func (i *instance) isUndelivered() bool {
 }
 
 func (i *instance) eraseEventData() { i.Fingerprint, i.Labels, i.Values = "", nil, nil }
-
-// anonymize removes the event data of i, but leaves it deliverable. The fingerprint of labels is event data, so a random one replaces it.
-func (i *instance) anonymize(deletionSnapshot int64) {
-	if len(i.Labels) > 0 {
-		i.Fingerprint = fmt.Sprintf("%016x", rand.Uint64())
-	}
-	i.Labels, i.Values, i.Snapshot = nil, nil, deletionSnapshot
-}
 
 func (i *instance) describe() api.AlertInstance {
 	return api.AlertInstance{
@@ -107,13 +99,38 @@ type State struct {
 	// RuleCreatedAt tells the rule from an earlier one with its ID.
 	RuleCreatedAt time.Time `json:"rule_created_at"`
 	// ChangedAt is the time of the last transition.
-	ChangedAt time.Time  `json:"changed_at"`
-	Notifier  notifier   `json:"notifier"`
-	Instances []instance `json:"instances"`
+	ChangedAt time.Time `json:"changed_at"`
+	// WindowEnd is the end of the last window that is done. A change of it alone is not stored.
+	WindowEnd time.Time `json:"window_end,omitzero"`
+	// BacklogStart is set once the rule is late by maxLateness, until it has caught up. The windows that end before it are done.
+	// The next owner then resumes from it, so that the rule does not hold back the progress of its tenant.
+	BacklogStart       time.Time           `json:"backlog_start,omitzero"`
+	Notifier           notifier            `json:"notifier"`
+	FormerDestinations []formerDestination `json:"former_destinations,omitempty"`
+	ErasureDeadlines   []erasureDeadline   `json:"erasure_deadlines,omitempty"`
+	Instances          []instance          `json:"instances"`
+
+	// droppedCount is the number of instances whose notifications the current change has given up.
+	droppedCount int
+}
+
+// decodeState returns the zero state for a nil definition.
+func decodeState(definition json.RawMessage, tenantID, ruleID string) (s State, err error) {
+	if definition != nil {
+		err = json.Unmarshal(definition, &s)
+	}
+	for index := range s.Instances {
+		// The release of cluster version 3 sent an instance with a random fingerprint under these labels, which its resolution must repeat.
+		if i := &s.Instances[index]; len(i.Labels) == 0 && i.Fingerprint != "" && i.Fingerprint != computeFingerprint(tenantID, ruleID, nil) {
+			i.Labels = map[string]string{erasedLabel: i.Fingerprint}
+			maps.Copy(i.Labels, s.Notifier.Labels)
+		}
+	}
+	return s, err
 }
 
 func (s State) clone() State {
-	s.Instances = slices.Clone(s.Instances)
+	s.Instances, s.FormerDestinations, s.ErasureDeadlines = slices.Clone(s.Instances), slices.Clone(s.FormerDestinations), slices.Clone(s.ErasureDeadlines)
 	return s
 }
 
@@ -134,33 +151,56 @@ func (s *State) encode() json.RawMessage {
 	return encodeJSON(s)
 }
 
-// isStoredAs reports whether s and other have the same stored form.
-func (s *State) isStoredAs(other *State) bool {
-	return len(s.Instances)+len(other.Instances) == 0 || reflect.DeepEqual(s, other)
+// isStoredAs reports whether the stored form of other can stand for s.
+func (s *State) isStoredAs(other State) bool {
+	other.WindowEnd = s.WindowEnd
+	return len(s.Instances)+len(other.Instances) == 0 || reflect.DeepEqual(*s, other)
+}
+
+// dropInstances removes the instances that satisfy isDropped, and counts those of which a destination expects a notification.
+func (s *State) dropInstances(isDropped func(*instance) bool) {
+	s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool {
+		if !isDropped(&i) {
+			return false
+		}
+		if i.isActive() || i.isUndelivered() || len(i.FormerDestinationIDs) > 0 {
+			s.droppedCount++
+		}
+		return true
+	})
 }
 
 // adoptRule makes s the state of a rule that may have been changed or created again.
-func (s *State) adoptRule(rule *Rule) {
-	s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool { return !AllowsTables(rule.KeyTables, i.Tables) })
+func (s *State) adoptRule(rule *Rule, now time.Time) {
+	s.dropInstances(func(i *instance) bool { return !AllowsTables(rule.KeyTables, i.Tables) })
 	if !s.RuleCreatedAt.Equal(rule.CreatedAt) {
-		s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool { return !i.isActive() && !i.isUndelivered() })
-		s.resolveAll(rule.CreatedAt)
-		s.RuleCreatedAt = rule.CreatedAt
+		s.resolveAll(rule.CreatedAt, now)
+		s.RuleCreatedAt, s.WindowEnd, s.BacklogStart = rule.CreatedAt, time.Time{}, time.Time{}
 	}
-	for index := range s.Instances {
-		if i := &s.Instances[index]; i.isActive() && s.Notifier.AlertDestination != rule.AlertDestination {
-			i.Delivery = deliveredNothing
-		}
-	}
+	s.replaceDestination(rule.AlertDestination)
 	s.Notifier = notifier{Title: rule.Title, Description: rule.Description, ExternalURL: rule.ExternalURL, Labels: rule.Labels, AlertDestination: rule.AlertDestination}
 }
 
-func (s *State) resolveAll(now time.Time) { s.applyResult(&Rule{}, &result{}, now, 0) }
+// resolveAll resolves the instances of a deleted rule at end, and removes its history.
+func (s *State) resolveAll(end, now time.Time) {
+	s.applyResult(&Rule{}, &result{}, end, 0)
+	s.resolveHealthAlert(end)
+	s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool { return i.getObligation(now) == noObligation })
+}
 
-// applyResult makes the transitions for the result of the window that ends at end. It returns the number of rows beyond the limits.
+// discardPendingInstances restarts the count of the rule's For after a window without a result, which may have lacked their rows.
+func (s *State) discardPendingInstances() {
+	s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool { return i.StartsAt.IsZero() })
+}
+
+// applyResult makes the transitions for the result of the window that ends at end. It returns the number of rows without an instance.
 // An instance that was read before deletionSnapshot gets the row's values, which shows that its labels still occur.
 func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletionSnapshot int64) (truncatedCount int) {
-	now := getLatestTime(end, rule.UpdatedAt, s.ChangedAt.Add(time.Millisecond)).UTC().Truncate(time.Millisecond)
+	now := getLatestTime(end, s.ChangedAt.Add(time.Millisecond))
+	if end.Add(rule.Every.Duration() + rule.Delay.Duration()).After(rule.UpdatedAt) { // An earlier window was overdue at the save, and keeps its time.
+		now = getLatestTime(now, rule.UpdatedAt)
+	}
+	now = now.UTC().Truncate(time.Millisecond)
 	newRows := make(map[string]*row, len(current.rows))
 	for index := range current.rows {
 		newRows[current.rows[index].fingerprint] = &current.rows[index]
@@ -169,7 +209,7 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 	refreshed := map[int]*row{} // By index in instances.
 	for _, i := range s.Instances {
 		switch matched := newRows[i.Fingerprint]; {
-		case !i.isActive():
+		case !i.isActive() || i.isHealthAlert():
 		case matched != nil && slices.Equal(i.Tables, rule.Tables):
 			delete(newRows, i.Fingerprint)
 			if i.StartsAt.IsZero() { // The window is earlier if the clock was set back.
@@ -191,7 +231,7 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 		instances = append(instances, i)
 	}
 	if s.Instances = instances; len(refreshed)+len(newRows) == 0 {
-		return 0
+		return current.mergedCount
 	}
 	activeCount, activeBytes := s.measureActive()
 	for index, matched := range refreshed {
@@ -216,67 +256,16 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 			s.Instances, s.ChangedAt = append(s.Instances, i), now
 		}
 	}
-	return truncatedCount
+	return truncatedCount + current.mergedCount
 }
 
 func (s *State) measureActive() (count, byteCount int) {
 	for index := range s.Instances {
-		if i := &s.Instances[index]; i.isActive() {
+		if i := &s.Instances[index]; i.isActive() && !i.isHealthAlert() {
 			count, byteCount = count+1, byteCount+len(encodeJSON(i))
 		}
 	}
 	return count, byteCount
-}
-
-// settleHistory ends the deliveries that have no destination, and removes the event data that was read before deletionSnapshot. Of that
-// data, it keeps only what the destination needs to resolve an instance that it was sent, and only for those that ended after keepAfter.
-// An instance that was not sent yet is still owed, without its event data.
-func (s *State) settleHistory(deletionSnapshot int64, keepAfter time.Time, isSilenced func(*instance) bool) {
-	for index := range s.Instances {
-		i := &s.Instances[index]
-		isDeleted := !i.isActive() && i.Snapshot < deletionSnapshot
-		switch {
-		case i.isActive() || !i.isUndelivered():
-		case !s.Notifier.hasDestination() || isDeleted && i.Delivery == deliveredFiring && i.EndsAt.Before(keepAfter):
-			i.Delivery = deliveryOmitted
-		case isDeleted && isSilenced(i): // Without its labels, it would no longer match the silence.
-			i.Delivery = deliverySilenced
-		case isDeleted && i.Delivery == deliveredNothing:
-			i.anonymize(deletionSnapshot)
-			continue
-		}
-		if isDeleted && i.isUndelivered() {
-			i.Values = nil
-		} else if isDeleted {
-			i.eraseEventData()
-		}
-	}
-}
-
-// trim removes the oldest resolved instances beyond the limits, first those without an undelivered notification. It returns the number of others.
-func (s *State) trim() (droppedCount int) {
-	excessBytes, excessCount := len(s.encode())+stateSlackBytes-metastore.AlertStateKind.MaxBytes, -maxHistoryCount
-	var resolved []*instance
-	for index := range s.Instances {
-		if i := &s.Instances[index]; !i.isActive() {
-			if resolved = append(resolved, i); !i.isUndelivered() {
-				excessCount++
-			}
-		}
-	}
-	slices.SortStableFunc(resolved, func(a, b *instance) int { return a.EndsAt.Compare(b.EndsAt) })
-	for _, isUndelivered := range []bool{false, true} {
-		for _, i := range resolved {
-			if i.isUndelivered() == isUndelivered && !i.ActiveAt.IsZero() && (excessBytes > 0 || excessCount > 0) {
-				excessBytes, excessCount, i.ActiveAt = excessBytes-len(encodeJSON(i)), excessCount-1, time.Time{}
-				if isUndelivered {
-					droppedCount++
-				}
-			}
-		}
-	}
-	s.Instances = slices.DeleteFunc(s.Instances, func(i instance) bool { return i.ActiveAt.IsZero() })
-	return droppedCount
 }
 
 // HasUndeliveredInstances reports whether silences can affect the result of DescribeInstances.
@@ -291,10 +280,12 @@ type Reader struct {
 }
 
 // DescribeInstances returns the instances of rule that reader may see and whose state is not excluded, newest first.
+// The health alert is not a row of the result, so it is only in the history, which has the resolved instances.
 func (s *State) DescribeInstances(rule *Rule, reader Reader, silences []Silence, now time.Time, excluded api.AlertState) []api.AlertInstance {
 	described := []api.AlertInstance{}
 	for _, i := range slices.Backward(s.Instances) {
-		if i.getState() == excluded || !AllowsTables(reader.KeyTables, i.Tables) || !s.RuleCreatedAt.Equal(rule.CreatedAt) {
+		if i.getState() == excluded || excluded == api.AlertResolved && i.isHealthAlert() ||
+			!AllowsTables(reader.KeyTables, i.Tables) || !s.RuleCreatedAt.Equal(rule.CreatedAt) {
 			continue
 		}
 		var notification string

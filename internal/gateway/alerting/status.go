@@ -3,6 +3,7 @@ package alerting
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -47,7 +48,7 @@ func (e *Evaluator) serveStatuses(_ context.Context, request *statusRequest) (*s
 	defer t.mutex.Unlock()
 	for id, runner := range t.rules {
 		if runner.rule != nil && (request.ID == "" || request.ID == id) {
-			response.Rules[id] = ruleStatus{Status: runner.getStatusLocked(e.GetTime()), Warnings: runner.warnings, Version: runner.rule.UpdatedAt.UnixNano()}
+			response.Rules[id] = ruleStatus{Status: runner.getStatusLocked(e.GetTime()), Warnings: slices.Concat(runner.defects, runner.warnings), Version: runner.rule.UpdatedAt.UnixNano()}
 		}
 	}
 	return response, nil
@@ -59,12 +60,13 @@ func newUnevaluatedStatus() api.AlertStatus {
 }
 
 func (r *ruleRunner) getStatusLocked(now time.Time) api.AlertStatus {
-	status := api.AlertStatus{State: api.AlertOK, EvaluatedThrough: r.evaluatedThrough, TruncatedCount: r.truncatedCount, UndeliveredCount: r.undeliveredCount}
+	status := api.AlertStatus{State: api.AlertOK, EvaluatedThrough: r.evaluatedThrough, TruncatedCount: r.truncatedCount, UndeliveredCount: max(r.undeliveredCount, r.withheldCount)}
 	for index := range r.state.Instances {
-		i := &r.state.Instances[index]
-		if i.getState() == api.AlertFiring {
+		switch i := &r.state.Instances[index]; {
+		case i.isHealthAlert():
+		case i.getState() == api.AlertFiring:
 			status.FiringCount++
-		} else if i.isActive() {
+		case i.isActive():
 			status.PendingCount++
 		}
 	}

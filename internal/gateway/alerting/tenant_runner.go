@@ -32,10 +32,11 @@ type tenantRunner struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	watermark  watermark
-	states     stateWriter
-	querySlots *semaphore.Weighted
-	sendSlots  sendSlots
+	watermark     watermark
+	states        stateWriter
+	querySlots    *semaphore.Weighted
+	sendSlots     sendSlots
+	deletedTables deletedTableCache
 	// silenceDeletion is held while ended silences are deleted.
 	silenceDeletion sync.Mutex
 
@@ -113,15 +114,23 @@ func (t *tenantRunner) getRunnerLocked(id string) *ruleRunner {
 	return t.rules[id]
 }
 
-// applyDeletionSnapshot restarts every rule if the tenant has deleted events since the last call.
+// applyDeletionSnapshot notifies every rule if the tenant has deleted events since the last call.
 func (t *tenantRunner) applyDeletionSnapshot(snapshot int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if snapshot > t.deletionSnapshot {
 		t.deletionSnapshot = snapshot
 		for _, runner := range t.rules {
-			runner.interrupt()
+			runner.noteDeletionLocked()
 		}
+	}
+}
+
+func (t *tenantRunner) requestMaintenance() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, runner := range t.rules {
+		runner.requestMaintenanceLocked()
 	}
 }
 
@@ -155,7 +164,7 @@ func (t *tenantRunner) getProgress(limit time.Time) (progress time.Time, hasRule
 	defer t.mutex.Unlock()
 	progress = limit
 	for _, runner := range t.rules {
-		if runner.rule != nil {
+		if runner.rule != nil && (runner.state.BacklogStart.IsZero() || !runner.isLateLocked()) {
 			progress = getEarlierTime(progress, runner.dueAt)
 		}
 	}

@@ -27,11 +27,13 @@ const codeInvalidAlert = "invalid_alert"
 type Alerts struct {
 	documents
 	evaluator *alerting.Evaluator
+	// usesTLS is true if the gateway's listeners do. Those that net/http does not own leave Request.TLS nil.
+	usesTLS bool
 }
 
 // NewAlerts returns endpoints whose replies share the memory budget of queries.
-func (q *API) NewAlerts(evaluator *alerting.Evaluator) *Alerts {
-	return &Alerts{documents: q.newDocuments(evaluator.Store), evaluator: evaluator}
+func (q *API) NewAlerts(store metastore.DocumentStore, evaluator *alerting.Evaluator, usesTLS bool) *Alerts {
+	return &Alerts{documents: q.newDocuments(store), evaluator: evaluator, usesTLS: usesTLS}
 }
 
 // OpenReplyMemory implements alerting.Dependencies.OpenReplyMemory.
@@ -41,7 +43,8 @@ func (q *API) OpenReplyMemory(owner *tenant.Tenant) (reserve func(int) error, re
 }
 
 func checkRuleAccess(caller auth.Caller, rule *alerting.Rule) error {
-	if alerting.AllowsTables(caller.AllowedTables, rule.Tables) {
+	// Tables lacks those that only an unused item of WITH names.
+	if alerting.AllowsTables(caller.AllowedTables, rule.Tables) && checkStatementTables(caller, rule.SQL) == nil {
 		return nil
 	}
 	return apierror.New(apierror.Forbidden, queryclient.CodeTableForbidden, "alert %q reads a table that the API key may not use: its tables are %s", rule.ID, caller.AllowedTables)
@@ -128,6 +131,9 @@ func (a *Alerts) readInstances(ctx context.Context, caller auth.Caller, stored *
 			return err
 		}
 	}
+	if !stored.isStale {
+		a.evaluator.ExemptOtherTables(ctx, caller.Tenant, &states[0])
+	}
 	stored.instances = states[0].DescribeInstances(stored.rule, alerting.Reader{Tenant: caller.Tenant, KeyTables: caller.AllowedTables}, silences, a.evaluator.GetTime(), excluded)
 	return nil
 }
@@ -165,9 +171,9 @@ func (a *Alerts) ServeHistory(w http.ResponseWriter, r *http.Request, caller aut
 }
 
 // getExternalURL returns the address at which the client of r reaches the gateways.
-func getExternalURL(r *http.Request) string {
+func (a *Alerts) getExternalURL(r *http.Request) string {
 	external := url.URL{Scheme: "http", Host: r.Host}
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+	if a.usesTLS || r.Header.Get("X-Forwarded-Proto") == "https" {
 		external.Scheme = "https"
 	}
 	return external.String()
@@ -190,7 +196,10 @@ func (a *Alerts) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err != nil {
 		return err
 	}
-	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = a.evaluator.GetTime().UTC(), caller.GetActor(), getExternalURL(r)
+	if err := checkRuleAccess(caller, rule); err != nil {
+		return err
+	}
+	rule.UpdatedAt, rule.UpdatedBy, rule.ExternalURL = a.evaluator.GetTime().UTC(), caller.GetActor(), a.getExternalURL(r)
 	var saved *alerting.Rule
 	var definition json.RawMessage
 	err = a.store.UpdateDocument(r.Context(), metastore.AlertKind, caller.Ref(), id, func(stored json.RawMessage) (_ json.RawMessage, err error) {
@@ -198,9 +207,10 @@ func (a *Alerts) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Ca
 			if saved, err = decodeAccessibleRule(caller, stored); err != nil {
 				return nil, err
 			}
-			if definition, rule.CreatedAt = stored, saved.CreatedAt; isSameDefinition(saved, rule) {
+			if definition = stored; isSameDefinition(saved, rule) {
 				return stored, nil
 			}
+			rule.ReplaceVersion(saved)
 		}
 		saved = rule
 		definition, err = json.Marshal(rule)
@@ -217,10 +227,12 @@ func (a *Alerts) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	return httpapi.WriteJSON(w, http.StatusOK, alert)
 }
 
+// isSameDefinition also compares what an earlier release may have derived differently from an equal definition.
 func isSameDefinition(first, second *alerting.Rule) bool {
 	firstJSON, firstErr := json.Marshal(first.AlertRule)
 	secondJSON, secondErr := json.Marshal(second.AlertRule)
-	return firstErr == nil && secondErr == nil && bytes.Equal(firstJSON, secondJSON)
+	return firstErr == nil && secondErr == nil && bytes.Equal(firstJSON, secondJSON) && slices.Equal(first.MeasureColumns, second.MeasureColumns) &&
+		(strings.HasPrefix(first.ExternalURL, "https:") || !strings.HasPrefix(second.ExternalURL, "https:"))
 }
 
 // ServeDelete deletes a rule. Its firing instances are then resolved.

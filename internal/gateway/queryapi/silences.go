@@ -56,19 +56,40 @@ func checkSilenceAccess(caller auth.Caller, definition json.RawMessage) error {
 	return nil
 }
 
+// checkSilencedRule returns an error if silence names a rule to which it cannot apply. It may name one that does not exist yet.
+func (a *Alerts) checkSilencedRule(ctx context.Context, caller auth.Caller, silence *alerting.Silence) error {
+	if silence.GetRuleID() == "" {
+		return nil
+	}
+	document, err := a.store.GetDocument(ctx, metastore.AlertKind, caller.Ref(), silence.GetRuleID())
+	if apierror.HasCode(err, "alert_not_found") {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	rule, err := decodeAccessibleRule(caller, document.Definition)
+	if err != nil {
+		return err
+	}
+	return a.evaluator.CheckSilenceLabels(ctx, caller.ID, silence, rule)
+}
+
 // ServeSilencePut creates or replaces a silence.
 func (a *Alerts) ServeSilencePut(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	var body api.Silence
 	if err := httpapi.ReadJSON(r, &body); err != nil {
 		return err
 	}
-	silence, err := alerting.NewSilence(body, caller.AllowedTables, a.evaluator.GetTime())
+	silence, err := alerting.NewSilence(body, caller.Tenant, caller.AllowedTables, a.evaluator.GetTime())
 	if silence.ID = r.PathValue("id"); body.ID != "" && body.ID != silence.ID {
 		err = fmt.Errorf("id is %.100q in the body and %.100q in the path", body.ID, silence.ID)
 	}
 	definition, encodeErr := json.Marshal(silence)
 	if err = errors.Join(err, encodeErr); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_silence", "%v", err)
+	}
+	if err := a.checkSilencedRule(r.Context(), caller, &silence); err != nil {
+		return err
 	}
 	if err := a.store.UpdateDocument(r.Context(), metastore.SilenceKind, caller.Ref(), silence.ID, func(stored json.RawMessage) (json.RawMessage, error) {
 		return definition, checkSilenceAccess(caller, stored)

@@ -2,17 +2,41 @@ package plan
 
 import "slices"
 
-// IsOutputMeasure reports whether p.Outputs[index] depends on an aggregate or a window function. The other outputs identify a row.
-// REQUIRES: p is stage 0.
+// IsOutputMeasure reports whether p.Outputs[index] depends on an aggregate, a window function or a scalar subquery, other than
+// through a group key. The other outputs identify a row.
+// REQUIRES: p is stage 0, and was compiled without GroupDistinctRows and PartitionInputs, which add group keys.
 func (p *Plan) IsOutputMeasure(index int) bool {
-	finder := measureFinder{stages: p.Stages, results: map[*Expression]bool{}}
+	finder := measureFinder{stages: p.Stages, results: map[*Expression]bool{}, usedKeys: map[*Expression]bool{}}
 	return finder.isMeasure(p, p.Outputs[index])
+}
+
+// DescribeUnselectedGroupKey returns an outermost group key that no output other than a measure depends on, or "" if p shows none. Rows
+// can then differ only in their measures. REQUIRES: as for IsOutputMeasure.
+func (p *Plan) DescribeUnselectedGroupKey() string {
+	grouped := p
+	for grouped.Shape == Events && grouped.Limit != 1 && grouped.Input != nil && len(grouped.Input.Stages) == 1 {
+		grouped = p.Stages[grouped.Input.Stages[0]]
+	}
+	finder := measureFinder{stages: p.Stages, results: map[*Expression]bool{}, usedKeys: map[*Expression]bool{}}
+	for index, output := range p.Outputs {
+		if !p.IsOutputMeasure(index) {
+			finder.isMeasure(p, output)
+		}
+	}
+	for _, key := range grouped.GroupKeys {
+		if !finder.usedKeys[key] && key.Operation != Constant && grouped.Limit != 1 {
+			return grouped.describeList(key)
+		}
+	}
+	return ""
 }
 
 type measureFinder struct {
 	stages []*Plan
 	// results bounds the work, since each stage can use a column of the previous one many times.
 	results map[*Expression]bool
+	// usedKeys gets the group keys that the search reaches.
+	usedKeys map[*Expression]bool
 }
 
 func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
@@ -21,8 +45,10 @@ func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
 	case isKnown:
 	case e.Operation == AggregateResult || e.Operation == WindowCall || e.Operation == Placeholder:
 		result = true
-	case e.Operation == GroupKey:
-		result = f.isMeasure(stage, stage.GroupKeys[e.Index])
+	case e.Operation == GroupKey: // It tells the groups apart, whatever has computed it.
+		f.usedKeys[stage.GroupKeys[e.Index]] = true
+	case e.IsCall("in") && e.Arguments[len(e.Arguments)-1].Operation == Placeholder: // The subquery classifies its subject.
+		result = f.isMeasure(stage, e.Arguments[0])
 	case e.Operation == Column:
 		result = f.isColumnMeasure(stage, stage.Input, e.Index)
 	default:

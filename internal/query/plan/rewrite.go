@@ -1,6 +1,6 @@
 package plan
 
-// Rewrites is a set of the optional transformations of a plan. None changes a result, so only tests disable them.
+// Rewrites is a set of the optional transformations of a plan. None changes a result, so they are disabled only in tests, and in a plan that is analyzed but not run.
 type Rewrites uint8
 
 // The elements of Rewrites.

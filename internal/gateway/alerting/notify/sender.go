@@ -99,7 +99,7 @@ func (s *Sender) SendToWebhook(ctx context.Context, webhookURL, externalURL stri
 	})
 }
 
-// SendToAlertmanager posts alerts to the API of the Alertmanager at baseURL. The caller repeats those that still fire.
+// SendToAlertmanager posts alerts to the API of the Alertmanager at baseURL. The caller repeats them.
 func (s *Sender) SendToAlertmanager(ctx context.Context, baseURL string, alerts []Alert, now time.Time) error {
 	parsed, err := url.Parse(baseURL)
 	if err != nil {
@@ -148,6 +148,8 @@ func (s *Sender) postJSON(ctx context.Context, target, idempotencyKey string, me
 	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"Zorvane"}}
 	if idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", idempotencyKey)
+	} else {
+		request.Close = true // Each replica of an Alertmanager needs the repetitions, and a load balancer may choose one only for a new connection.
 	}
 	response, err := s.client.Do(request)
 	if failure, isURLError := errors.AsType[*url.Error](err); isURLError {
