@@ -167,6 +167,8 @@ func (c *session) appendCell(buffer []byte, field *pgproto3.FieldDescription, ce
 		return append(buffer, strings.ReplaceAll(cell.String(), "\x00", "\ufffd")...), nil
 	case cell.Kind == value.Bool:
 		native = cell.IsTrue()
+	case oid == pgtype.Float8OID && cell.Kind.Class() != value.Int:
+		return nil, errors.ErrUnsupported
 	case oid == pgtype.Float8OID:
 		native = cell.Float()
 	case cell.Kind == value.Int:
