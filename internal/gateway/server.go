@@ -251,6 +251,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer loops.Wait()
 	defer stopLoops()
 	loops.Go(func() { s.followView(loopCtx) })
+	loops.Go(func() { s.Views.KeepVerified(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
 	loops.Go(func() { s.evaluator.Run(loopCtx) })
 	loops.Go(func() {

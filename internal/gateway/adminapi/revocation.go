@@ -17,7 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/routing"
 )
 
-// revocationTimeout bounds the wait for the other nodes. After it, a gateway that has missed the revocation finds the metastore silent,
+// revocationTimeout bounds the wait for the other nodes. After it, a gateway that has missed the revocation finds its view unverified,
 // and marks its records for the writers to check.
 const revocationTimeout = metastore.SilenceTimeout + 400*time.Millisecond
 

@@ -221,8 +221,8 @@ func checkNotSuspended(owner *tenant.Tenant, scope tenant.Scope) error {
 	return failure
 }
 
-// IsViewUnverified reports whether this gateway may have missed a revocation, because it does not hear from the metastore.
-func (a *Authenticator) IsViewUnverified() bool { return a.views.IsSilent() }
+// IsViewUnverified reports whether this gateway may have missed a revocation, because it does not reach the metastore's quorum.
+func (a *Authenticator) IsViewUnverified() bool { return a.views.IsUnverified() }
 
 // RefreshView returns once the view has every earlier change. Concurrent callers share one metastore read.
 func (a *Authenticator) RefreshView(ctx context.Context) error { return a.viewRefresh.Call(ctx) }

@@ -26,6 +26,8 @@ type Watcher struct {
 	hasLoaded, isCatchingUp atomic.Bool
 	// appliedAt is when appliedRevision was last set, or nil.
 	appliedAt atomic.Pointer[time.Time]
+	// verifiedAt is when the last successful Refresh started, or nil.
+	verifiedAt atomic.Pointer[time.Time]
 	// initialView is the view before the first save. It is nil if there is no cache.
 	initialView *clusterview.View
 
@@ -89,11 +91,33 @@ func (w *Watcher) WaitUntil(ctx context.Context, condition func(*clusterview.Vie
 // Refresh returns a view that includes every change that finished before the call. It costs one linearizable read, so
 // a caller that unauthenticated requests can trigger should share and pace its calls.
 func (w *Watcher) Refresh(ctx context.Context) (*clusterview.View, error) {
+	start := time.Now()
 	revision, err := w.client.ReadRevision(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return w.WaitForRevision(ctx, revision)
+	view, err := w.WaitForRevision(ctx, revision)
+	if err == nil {
+		w.verifiedAt.Store(&start)
+	}
+	return view, err
+}
+
+// verifyInterval leaves a Refresh over half of SilenceTimeout.
+const verifyInterval = time.Second
+
+// KeepVerified calls Refresh periodically until ctx ends.
+func (w *Watcher) KeepVerified(ctx context.Context) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); pause = verifyInterval {
+		_, _ = w.Refresh(ctx) // IsUnverified reports a failure.
+	}
+}
+
+// IsUnverified reports whether the view may lack a change that is older than SilenceTimeout. A watch that is not silent does not show
+// that, because a member that is cut off with this node answers for some seconds more.
+func (w *Watcher) IsUnverified() bool {
+	verifiedAt := w.verifiedAt.Load()
+	return verifiedAt == nil || time.Since(*verifiedAt) > SilenceTimeout
 }
 
 // WaitForRevision returns a view that includes every change up to revision. Its own Revision is lower if nothing in
