@@ -24,6 +24,8 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -60,7 +62,10 @@ type Executor struct {
 	// fingerprintMemory bounds the request IDs of the running merges, and the fingerprints of the rows that they erase. A merge acquires it before decodeMemory.
 	fingerprintMemory *semaphore.Weighted
 	// mergeSlots shares the cores among the tenants of the running jobs.
-	mergeSlots      *rampingScheduler
+	mergeSlots *rampingScheduler
+	// evaluator has its own memory. deletionMemory is each tenant's part of memory for the jobs that evaluate its deletions.
+	evaluator       *deletion.Evaluator
+	deletionMemory  *fairqueue.TenantLimiter
 	coreCount       int
 	mergers         mergerStack
 	blocks          blockPool
@@ -86,6 +91,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 		jobSlots: newRampingScheduler(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingScheduler(1, coreCount),
 		memory: semaphore.NewWeighted(memorySize), decodeMemory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
 		fingerprintMemory: semaphore.NewWeighted(memorySize), blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
+		evaluator: deletion.NewEvaluator(memorySize), deletionMemory: fairqueue.NewTenantLimiter((memorySize + 1) / 2),
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
 			failedMerges: factory.NewCounter(newOptions("failed_merges", "Merges that failed on inputs with valid checksums.")),
@@ -98,11 +104,6 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 
 // RunJob reads, merges and uploads. The result's packs can be committed for commitAllowance.
 func (e *Executor) RunJob(ctx context.Context, job *compactorclient.Job) (*compactorclient.Result, error) {
-	releaseSlot, err := e.jobSlots.acquireSlot(ctx, "", 1)
-	if err != nil {
-		return nil, err
-	}
-	defer releaseSlot()
 	merges, ranges := planReads(job)
 	readSize := int64(0)
 	for _, r := range ranges {
@@ -110,6 +111,11 @@ func (e *Executor) RunJob(ctx context.Context, job *compactorclient.Job) (*compa
 	}
 	// The outputs are about as large as the inputs. One merge needs them whole, so it is admitted at any size.
 	reservation := min(readSize+job.InputSize(), e.memorySize)
+	releaseJob, err := e.admitJob(ctx, job, reservation)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseJob()
 	if err := e.memory.Acquire(ctx, reservation); err != nil {
 		return nil, err
 	}
@@ -149,6 +155,16 @@ func (e *Executor) RunJob(ctx context.Context, job *compactorclient.Job) (*compa
 	return result, nil
 }
 
+// admitJob waits until job may reserve memoryBytes. A job that evaluates deletions can last for minutes, so it takes none of the job
+// slots that all tenants need, and only its tenant's part of the memory. The controller bounds the number of such jobs.
+func (e *Executor) admitJob(ctx context.Context, job *compactorclient.Job, memoryBytes int64) (release func(), err error) {
+	owners := job.ListDeletingTenants()
+	if len(owners) == 0 {
+		return e.jobSlots.acquireSlot(ctx, "", 1)
+	}
+	return func() { e.deletionMemory.Release(owners[0].ID, memoryBytes) }, e.deletionMemory.Acquire(ctx, owners[0].ID, memoryBytes)
+}
+
 func (e *Executor) runMerges(ctx context.Context, memory *arena, job *compactorclient.Job, inputs [][]loadedInput) ([]Output, error) {
 	// The largest merge starts first, since it decides when the job ends.
 	order, sizes := make([]int, len(job.Merges)), make([]int64, len(job.Merges))
@@ -163,12 +179,13 @@ func (e *Executor) runMerges(ctx context.Context, memory *arena, job *compactorc
 	for _, index := range order {
 		group.Go(func() error {
 			merge := &job.Merges[index]
-			releaseSlot, err := e.mergeSlots.acquireSlot(ctx, merge.Stream.Tenant.ID, merge.Weight)
-			if err != nil {
-				return err
+			slot, closeSlot := e.mergeSlots.openSlot(merge.Stream.Tenant.ID, merge.Weight)
+			defer closeSlot()
+			err := slot.Yield(ctx)
+			if err == nil {
+				err = e.markErasedInputs(ctx, slot, job, merge, inputs[index])
 			}
-			defer releaseSlot()
-			if err = e.markErasedInputs(ctx, job, merge, inputs[index]); err == nil {
+			if err == nil {
 				outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
 			}
 			return err

@@ -45,6 +45,16 @@ func (s *rampingScheduler) acquireSlot(ctx context.Context, tenant string, weigh
 	}, nil
 }
 
+// openSlot is acquireSlot for work that yields. The slot is not held yet.
+func (s *rampingScheduler) openSlot(tenant string, weight float64) (slot *fairqueue.HeldSlot, closeSlot func()) {
+	s.addUsers(1)
+	slot = s.scheduler.NewJob(tenant, weight).NewHeldSlot()
+	return slot, func() {
+		slot.Release()
+		s.addUsers(-1)
+	}
+}
+
 func (s *rampingScheduler) addUsers(difference int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

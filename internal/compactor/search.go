@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -31,7 +32,9 @@ func (e *Executor) SearchFiles(ctx context.Context, search *compactorclient.Sear
 	for index := range search.Files {
 		group.Go(func() (err error) {
 			defer recoverAsError(&err)
-			searched := &fileSearch{Executor: e, search: search, file: &search.Files[index], releaseSlot: func() {}}
+			slot, closeSlot := e.mergeSlots.openSlot(search.Stream.Tenant.ID, search.Weight)
+			defer closeSlot()
+			searched := &fileSearch{Executor: e, search: search, file: &search.Files[index], slot: slot}
 			if needsRewrite[index], err = searched.findMatch(ctx, predicates); isAbsent(err) || errors.Is(err, segment.ErrCorrupt) {
 				needsRewrite[index], err = true, nil
 			}
@@ -44,9 +47,9 @@ func (e *Executor) SearchFiles(ctx context.Context, search *compactorclient.Sear
 // fileSearch is the scan.Source of one file. It holds one of the tenant's merge slots, except while it reads.
 type fileSearch struct {
 	*Executor
-	search      *compactorclient.Search
-	file        *catalogclient.File
-	releaseSlot func()
+	search *compactorclient.Search
+	file   *catalogclient.File
+	slot   *fairqueue.HeldSlot
 	// contents is nil unless the file was read whole.
 	contents []byte
 }
@@ -56,7 +59,6 @@ func (s *fileSearch) findMatch(ctx context.Context, predicates *deletion.Predica
 	if err != nil {
 		return false, fmt.Errorf("load the predicates: %v", err) //nolint:errorlint // A missing predicate must not count as a missing file.
 	}
-	defer func() { s.releaseSlot() }()
 	tailRange := segment.Range{Offset: s.file.Size - s.file.FooterSize, Size: s.file.FooterSize}
 	if s.file.Size <= maxWholeReadSize {
 		tailRange = segment.Range{Size: s.file.Size}
@@ -71,26 +73,12 @@ func (s *fileSearch) findMatch(ctx context.Context, predicates *deletion.Predica
 	if err != nil {
 		return false, err
 	}
-	yield := func() error { return s.waitWithoutSlot(ctx, func() error { return nil }) }
-	err = deletion.MatchScan{Plans: plans, Footer: footer, Source: s, Yield: yield}.VisitMatches(ctx, 0, len(footer.RowGroups), func(int, batch.RowSet) bool {
+	scan := deletion.MatchScan{TenantID: s.search.Stream.Tenant.ID, Plans: plans, Footer: footer, Source: s}
+	err = s.evaluator.VisitMatches(ctx, s.slot, scan, 0, len(footer.RowGroups), func(int, batch.RowSet) bool {
 		hasMatch = true
 		return false
 	})
 	return hasMatch, err
-}
-
-// waitWithoutSlot releases the slot, calls wait, and acquires one again.
-func (s *fileSearch) waitWithoutSlot(ctx context.Context, wait func() error) error {
-	s.releaseSlot()
-	s.releaseSlot = func() {}
-	if err := wait(); err != nil {
-		return err
-	}
-	releaseSlot, err := s.mergeSlots.acquireSlot(ctx, s.search.Stream.Tenant.ID, s.search.Weight)
-	if err == nil {
-		s.releaseSlot = releaseSlot
-	}
-	return err
 }
 
 // ReadRanges implements scan.Source. The decoder verifies the checksums.
@@ -99,7 +87,7 @@ func (s *fileSearch) ReadRanges(ctx context.Context, ranges []segment.Range) ([]
 		return memorySource(s.contents).ReadRanges(ctx, ranges)
 	}
 	contents := make([][]byte, len(ranges))
-	return contents, s.waitWithoutSlot(ctx, func() error {
+	return contents, s.slot.WaitWithoutSlot(ctx, func() error {
 		reads, ctx := errgroup.WithContext(ctx)
 		reads.SetLimit(readConcurrency / searchConcurrency)
 		for index, location := range ranges {

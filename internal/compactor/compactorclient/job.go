@@ -2,9 +2,12 @@
 package compactorclient
 
 import (
+	"slices"
+
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // StandaloneSize is the size from which an output segment gets an object of its own. Such a segment changes tier and
@@ -101,6 +104,26 @@ func (j *Job) InputSize() (size int64) {
 		size += j.Merges[index].InputSize()
 	}
 	return size
+}
+
+// ListCoveringDeletions returns the deletions of merge that apply to input.
+func (j *Job) ListCoveringDeletions(merge *Merge, input *Input) catalogclient.Deletions {
+	if len(merge.Deletions) == 0 {
+		return nil
+	}
+	return merge.Deletions.SelectCovering(j.PackRevisions[input.Pack], input.MinTime, input.MaxTime)
+}
+
+// ListDeletingTenants returns the tenants for which the job evaluates the condition of a deletion, whose time its bytes do not bound.
+func (j *Job) ListDeletingTenants() (owners []tenant.Ref) {
+	for index := range j.Merges {
+		merge := &j.Merges[index]
+		isCovered := func(input Input) bool { return len(j.ListCoveringDeletions(merge, &input)) > 0 }
+		if len(merge.Deletions) > 0 && !slices.Contains(owners, merge.Stream.Tenant) && slices.ContainsFunc(merge.Inputs, isCovered) {
+			owners = append(owners, merge.Stream.Tenant)
+		}
+	}
+	return owners
 }
 
 // Result is the outcome of a job: Packs hold the rows of every input except those in Skipped.

@@ -209,14 +209,20 @@ func (d *Dispatcher) startJobs(ctx context.Context) {
 		target := slices.MinFunc(compactors, func(a, b clusterview.Node) int {
 			return cmp.Compare(d.queue.loads[a.Name].size, d.queue.loads[b.Name].size)
 		})
-		if d.queue.loads[target.Name].jobCount >= jobsPerCompactor {
+		now := time.Now()
+		job := d.queue.findNext(target.Name, now)
+		if job == nil || d.queue.loads[target.Name].jobCount >= jobsPerCompactor {
 			compactors = slices.DeleteFunc(compactors, func(n clusterview.Node) bool { return n.Name == target.Name })
 			continue
 		}
-		job := d.queue.startNext(target.Name, time.Now())
-		if job == nil {
-			return
+		// A reclaim frees its packs only as a whole.
+		if !job.hasDeletions && !job.IsReclaim {
+			if owners := swap.RefreshJob(d.Entries, job.Job).ListDeletingTenants(); len(owners) > 0 {
+				d.queue.isolateTenants(job, owners, d.Views.GetView())
+				continue
+			}
 		}
+		job = d.queue.startNext(target.Name, now)
 		d.jobs.Go(func() {
 			outcome := jobOutcome{job: job}
 			outcome.skipped, outcome.err = d.runJob(ctx, target.URL, job.Job)

@@ -24,6 +24,8 @@ const (
 	// crashesBeforeCopy is the number of compactors that a job may lose. From then on each loss halves it, and a single merge
 	// becomes byte copies of its inputs, which decode nothing.
 	crashesBeforeCopy = 3
+	// deletionJobsPerCompactor bounds the jobs in flight to one compactor that evaluate the deletions of one tenant.
+	deletionJobsPerCompactor = jobsPerCompactor / 2
 )
 
 // queuedJob is a job that is waiting or running.
@@ -36,6 +38,8 @@ type queuedJob struct {
 	size           int64
 	tier           packmeta.Tier
 	oldestRevision int64
+	// hasDeletions is set for a job that has only the merges of owner, and evaluates its deletions.
+	hasDeletions bool
 
 	// compactor names the node that runs the job, and is empty while the job waits.
 	compactor    string
@@ -118,22 +122,53 @@ func (q *jobQueue) hasWaitingJob() bool {
 	return slices.ContainsFunc(q.jobs, func(job *queuedJob) bool { return job.compactor == "" })
 }
 
-// startNext assigns the next ready job to a compactor, or returns nil.
-func (q *jobQueue) startNext(compactorName string, now time.Time) *queuedJob {
-	getStartTime := func(job *queuedJob) float64 { return max(q.virtualTime, q.finishTimes[job.owner]) }
-	var next *queuedJob
+func (q *jobQueue) getStartTime(job *queuedJob) float64 {
+	return max(q.virtualTime, q.finishTimes[job.owner])
+}
+
+// findNext returns the next ready job for a compactor, or nil.
+func (q *jobQueue) findNext(compactorName string, now time.Time) (next *queuedJob) {
+	deletionJobCounts := map[tenant.Ref]int{}
 	for _, job := range q.jobs {
-		if job.compactor != "" || now.Before(job.readyAt) {
+		if job.hasDeletions && job.compactor == compactorName {
+			deletionJobCounts[job.owner]++
+		}
+	}
+	for _, job := range q.jobs {
+		if job.compactor != "" || now.Before(job.readyAt) || job.hasDeletions && deletionJobCounts[job.owner] >= deletionJobsPerCompactor {
 			continue
 		}
-		if next == nil || cmp.Or(cmp.Compare(getStartTime(job), getStartTime(next)), cmp.Compare(job.tier, next.tier)) < 0 {
+		if next == nil || cmp.Or(cmp.Compare(q.getStartTime(job), q.getStartTime(next)), cmp.Compare(job.tier, next.tier)) < 0 {
 			next = job
 		}
 	}
+	return next
+}
+
+// isolateTenants replaces the waiting job by one for the merges of each of owners, and one for the other merges. So no tenant's merges
+// wait for the conditions of another's deletions.
+func (q *jobQueue) isolateTenants(job *queuedJob, owners []tenant.Ref, view *clusterview.View) {
+	q.jobs = slices.DeleteFunc(q.jobs, func(other *queuedJob) bool { return other == job })
+	parts := make([][]compactorclient.Merge, 1+len(owners))
+	for _, merge := range job.Merges {
+		index := 1 + slices.Index(owners, merge.Stream.Tenant)
+		parts[index] = append(parts[index], merge)
+	}
+	for index, merges := range parts {
+		if len(merges) > 0 {
+			part := q.add(&compactorclient.Job{Packs: job.Packs, Merges: merges}, view)
+			part.hasDeletions, part.failureCount, part.crashCount, part.readyAt = index > 0, job.failureCount, job.crashCount, job.readyAt
+		}
+	}
+}
+
+// startNext assigns the result of findNext to the compactor, and returns it.
+func (q *jobQueue) startNext(compactorName string, now time.Time) *queuedJob {
+	next := q.findNext(compactorName, now)
 	if next == nil {
 		return nil
 	}
-	q.virtualTime = getStartTime(next)
+	q.virtualTime = q.getStartTime(next)
 	q.finishTimes[next.owner] = q.virtualTime + float64(next.size)/next.weight
 	maps.DeleteFunc(q.finishTimes, func(_ tenant.Ref, finishTime float64) bool { return finishTime <= q.virtualTime })
 	next.compactor = compactorName

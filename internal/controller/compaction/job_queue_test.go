@@ -68,3 +68,16 @@ func TestJobQueuePassesTheNamedKeysToMerges(t *testing.T) {
 	job := &compactorclient.Job{Merges: []compactorclient.Merge{{Stream: packmeta.Stream{Tenant: tenant.Ref{ID: "high-weight"}}, Inputs: make([]compactorclient.Input, 1)}}}
 	require.Equal(t, []string{"team", "host"}, newJobQueue().add(job, weightedView).Merges[0].ClusterBy)
 }
+
+func TestDeletionsOfOneTenantLeaveJobsOfACompactorToOthers(t *testing.T) {
+	q := newJobQueue()
+	for range jobsPerCompactor {
+		q.isolateTenants(q.add(newTestJob("deleting"), weightedView), []tenant.Ref{{ID: "deleting"}}, weightedView)
+	}
+	for range deletionJobsPerCompactor {
+		require.NotNil(t, q.startNext("compactor-0", time.Time{}))
+	}
+	require.Nil(t, q.startNext("compactor-0", time.Time{}))
+	require.NotNil(t, q.startNext("compactor-1", time.Time{}))
+	require.Equal(t, q.add(newTestJob("other"), weightedView), q.startNext("compactor-0", time.Time{}))
+}

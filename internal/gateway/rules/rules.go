@@ -23,6 +23,8 @@ const (
 	MaxRuleCount = 50
 	// maxPreparationTime bounds the estimated time to compile the regular expressions of all rules, and so their memory.
 	maxPreparationTime = 20 * time.Millisecond
+	// minSearchBytes holds the vectors of an ordinary search of one frame of rows.
+	minSearchBytes     = 8 << 20
 	defaultReplacement = "[redacted]"
 )
 
@@ -137,7 +139,8 @@ type Input struct {
 
 // Limits bound the work of [Set.Apply].
 type Limits struct {
-	// MaxAddedBytes bounds the text that redaction writes. Past it, the error is batch.ErrTooLarge.
+	// MaxAddedBytes bounds the text that redaction writes and, with minSearchBytes, the memory of the searches. Past it,
+	// the error is batch.ErrTooLarge.
 	MaxAddedBytes int
 	// Yield is called about every millisecond. Its error ends the call.
 	Yield func() error
@@ -147,7 +150,7 @@ type Limits struct {
 // changes, and otherwise shares memory with it. Every search sees the events as they were sent.
 func (s *Set) Apply(input Input, limits Limits) (redacted *batch.Batch, dropped batch.RowSet, err error) {
 	var runtime vector.Runtime
-	runtime.Init(nil, limits.Yield, true)
+	runtime.Init(vector.NewFixedBudget(int64(limits.MaxAddedBytes+minSearchBytes), batch.ErrTooLarge), limits.Yield, true)
 	table, events := input.Table, input.Events
 	getSentRows := sync.OnceValue(func() rowsByName { return indexRowsByName(events.Columns) })
 	redacted = events

@@ -23,10 +23,7 @@ func addMatchingRows(w *vector.Workspace, matches *batch.RowSet, events *batch.B
 			}
 		}
 		input := &batchInput{Workspace: w, events: events}
-		for _, conjunct := range selection.Filter {
-			rows = input.selectRows(conjunct, rows)
-		}
-		for _, row := range rows {
+		for _, row := range input.selectRowsOfAll(selection.Filter, rows) {
 			matches.Add(int(row))
 		}
 		w.ReleaseArenas()
@@ -45,13 +42,13 @@ func (b *batchInput) selectRows(predicate *plan.Expression, rows []uint32) []uin
 	switch {
 	case len(rows) == 0:
 	case predicate.IsCall("and") || predicate.IsCall("is true"):
-		for _, operand := range predicate.Arguments {
-			rows = b.selectRows(operand, rows)
-		}
+		rows = b.selectRowsOfAll(predicate.Arguments, rows)
 	case predicate.IsCall("or"):
-		undecided := rows
+		undecided := b.copyRows(rows)
 		for _, operand := range predicate.Arguments {
-			undecided = b.subtractRows(undecided, b.selectRows(operand, undecided))
+			mark := b.FrameArena.GetMark() // The memory of an operand is freed before the next one.
+			undecided = append(undecided[:0], b.subtractRows(undecided, b.selectRows(operand, undecided))...)
+			b.FrameArena.ReleaseTo(mark)
 		}
 		rows = b.subtractRows(rows, undecided)
 	default:
@@ -60,6 +57,21 @@ func (b *batchInput) selectRows(predicate *plan.Expression, rows []uint32) []uin
 		rows = frame.Selection
 	}
 	return rows
+}
+
+// selectRowsOfAll returns those of rows for which every predicate is true.
+func (b *batchInput) selectRowsOfAll(predicates []*plan.Expression, rows []uint32) []uint32 {
+	rows = b.copyRows(rows)
+	for _, predicate := range predicates {
+		mark := b.FrameArena.GetMark()
+		rows = append(rows[:0], b.selectRows(predicate, rows)...)
+		b.FrameArena.ReleaseTo(mark)
+	}
+	return rows
+}
+
+func (b *batchInput) copyRows(rows []uint32) []uint32 {
+	return append(b.FrameArena.NewCodes(len(rows))[:0], rows...)
 }
 
 // subtractRows returns rows without its subsequence removed.

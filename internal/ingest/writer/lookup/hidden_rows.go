@@ -54,23 +54,21 @@ func (x *erasureIndex) findQueries(rows *batch.Batch) (indexes []int) {
 // findHiddenRows treats the rows that the deletions of file hide as the fingerprints that will replace them. It evaluates the
 // predicates only if a row equals an event of the query.
 func (s *search) findHiddenRows(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int) error {
-	erasures := s.getErasureIndex()
+	erasures, hasEqualRow := s.getErasureIndex(), false
+	err := s.visitRows(ctx, file, footer, rowGroup, erasures.mayMatch, func(rows *batch.Batch, _ []uint32) error {
+		hasEqualRow = len(erasures.findQueries(rows)) > 0
+		return nil
+	})
+	if err != nil || !hasEqualRow {
+		return err
+	}
+	// The evaluation yields its slot, which bounds the decoded rows. So those are decoded again after it.
+	hidden, err := s.matchDeletions(ctx, file, footer, rowGroup)
+	if err != nil || hidden == nil {
+		return err
+	}
 	return s.visitRows(ctx, file, footer, rowGroup, erasures.mayMatch, func(rows *batch.Batch, selection []uint32) error {
-		if len(erasures.findQueries(rows)) == 0 {
-			return nil
-		}
-		plans, err := s.predicates.LoadPlans(ctx, *file.Deletions)
-		if err != nil {
-			return fmt.Errorf("load the predicates of the deletions: %w", err)
-		}
-		var hidden, visible batch.RowSet
-		matches := deletion.MatchScan{Plans: plans, Footer: footer, Source: file, Yield: ctx.Err}
-		if err := matches.VisitMatches(ctx, rowGroup, rowGroup+1, func(_ int, rows batch.RowSet) bool {
-			hidden = rows
-			return true
-		}); err != nil {
-			return err
-		}
+		var visible batch.RowSet
 		for index, row := range selection {
 			if !hidden.Contains(int(row)) {
 				visible.Add(index)
@@ -84,6 +82,22 @@ func (s *search) findHiddenRows(ctx context.Context, file *fileReader, footer *s
 		}
 		return nil
 	})
+}
+
+// matchDeletions returns the rows of rowGroup that the deletions of file hide, or nil if there is none.
+func (s *search) matchDeletions(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int) (hidden batch.RowSet, err error) {
+	plans, err := s.predicates.LoadPlans(ctx, *file.Deletions)
+	if err != nil {
+		return nil, fmt.Errorf("load the predicates of the deletions: %w", err)
+	}
+	slot := s.decodeJob.NewHeldSlot()
+	defer slot.Release()
+	scan := deletion.MatchScan{TenantID: s.query.Stream.Tenant.ID, Plans: plans, Footer: footer, Source: file}
+	err = s.evaluator.VisitMatches(ctx, slot, scan, rowGroup, rowGroup+1, func(_ int, rows batch.RowSet) bool {
+		hidden = rows
+		return true
+	})
+	return hidden, err
 }
 
 // ReadRanges implements scan.Source. The decoder verifies the checksums.

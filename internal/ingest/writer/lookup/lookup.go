@@ -23,6 +23,8 @@ import (
 
 const (
 	cacheBytes = 128 << 20
+	// deletionMemoryBytes bounds the memory in which the conditions of deletions run.
+	deletionMemoryBytes = 512 << 20
 	// One lookup reads up to blockConcurrency blocks in each of fileConcurrency files at once.
 	fileConcurrency, blockConcurrency = 32, 8
 )
@@ -62,12 +64,13 @@ type Finder struct {
 	cache *cache.Cache[cacheKey, any]
 	// decodeSlots bounds the decoded row groups, and shares them among tenants.
 	decodeSlots *fairqueue.Scheduler
+	evaluator   *deletion.Evaluator
 }
 
 // NewFinder returns a finder with an empty cache.
 func NewFinder(catalog Catalog, objects *objstore.Store, logger *slog.Logger) *Finder {
 	return &Finder{
-		catalog: catalog, objects: objects, logger: logger,
+		catalog: catalog, objects: objects, logger: logger, evaluator: deletion.NewEvaluator(deletionMemoryBytes),
 		cache: cache.New[cacheKey, any](cacheBytes), decodeSlots: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)/2)),
 	}
 }

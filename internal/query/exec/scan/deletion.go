@@ -42,20 +42,60 @@ func NewDeletionMatcher(plans []*plan.Plan) *DeletionMatcher {
 	return m
 }
 
+// RowRange is the rows of a row group from First to before End.
+type RowRange struct{ First, End int }
+
+// SelectRowGroups returns, in ascending order, the row groups that the indexes do not exclude. It releases the arenas of w.
+func (m *DeletionMatcher) SelectRowGroups(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source) (indexes []int) {
+	for position := range m.deletions {
+		indexes = append(indexes, m.deletions[position].listRowGroups(ctx, w, footer, source)...)
+		w.ReleaseArenas()
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (d *deletionScan) listRowGroups(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source) []int {
+	if d.rowGroups == nil {
+		d.rowGroups = d.SelectRowGroups(ctx, w, footer, source, d.Plan.TimeRange)
+	}
+	return d.rowGroups
+}
+
 // FindRows returns the matching rows of the row group with the given index, or nil if there is none. It releases the arenas of w, and
 // adds the bytes that it reads to stats.
 func (m *DeletionMatcher) FindRows(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int, stats *queryresult.ScanStats) (rows batch.RowSet) {
+	m.AddRows(ctx, w, footer, source, index, RowRange{End: footer.RowGroups[index].RowCount}, &rows, stats)
+	return rows
+}
+
+// AddRows is FindRows for the rows in selected. It adds them to rows, and evaluates no condition on a row that is already there.
+func (m *DeletionMatcher) AddRows(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int, selected RowRange, rows *batch.RowSet, stats *queryresult.ScanStats) {
 	for position := range m.deletions {
 		deletion := &m.deletions[position]
 		deletion.Stats = queryresult.ScanStats{}
-		if deletion.rowGroups == nil {
-			deletion.rowGroups = deletion.SelectRowGroups(ctx, w, footer, source, deletion.Plan.TimeRange)
-		}
-		if _, mayMatch := slices.BinarySearch(deletion.rowGroups, index); mayMatch {
-			deletion.addRows(ctx, w, footer, source, index, &rows)
+		if _, mayMatch := slices.BinarySearch(deletion.listRowGroups(ctx, w, footer, source), index); mayMatch {
+			rowCount := footer.RowGroups[index].RowCount
+			if deletion.skippedRows = addOtherRows(w, *rows, selected, rowCount); deletion.skippedRows.CountRows() < rowCount {
+				deletion.addRows(ctx, w, footer, source, index, rows)
+			}
 		}
 		w.ReleaseArenas()
 		stats.BytesRead += deletion.Stats.BytesRead
+	}
+}
+
+// addOtherRows returns rows with those below rowCount that are not in selected. It does not modify rows.
+func addOtherRows(w *vector.Workspace, rows batch.RowSet, selected RowRange, rowCount int) batch.RowSet {
+	if selected == (RowRange{End: rowCount}) {
+		return rows
+	}
+	w.Meter.Charge(rowCount)
+	rows = slices.Clone(rows)
+	for row := range rowCount {
+		if row < selected.First || row >= selected.End {
+			rows.Add(row)
+		}
 	}
 	return rows
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
@@ -31,6 +32,8 @@ type Scanner struct {
 	// Deletions, if not nil, finds the rows that no filter may select.
 	Deletions *DeletionMatcher
 	Stats     queryresult.ScanStats
+	// skippedRows takes the place of Deletions in the scanner of a deletion.
+	skippedRows batch.RowSet
 }
 
 // FilterRowGroup opens the row group with the given index, and returns its rows that are within needed and satisfy the filter.
@@ -52,7 +55,7 @@ func (s *Scanner) openRowGroup(ctx context.Context, w *vector.Workspace, footer 
 	s.Stats.RowGroupsScanned++
 	s.Stats.RowsScanned += int64(footer.RowGroups[index].RowCount)
 	g := &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index, indexes: pruner{Workspace: w, footer: footer, source: source}}
-	if s.Deletions != nil {
+	if g.hiddenRows = s.skippedRows; s.Deletions != nil {
 		g.hiddenRows = s.Deletions.FindRows(ctx, w, footer, source, index, &s.Stats)
 	}
 	return g
