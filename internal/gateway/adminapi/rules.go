@@ -49,7 +49,7 @@ func writeRules(w http.ResponseWriter, stored json.RawMessage) error {
 	return nil
 }
 
-// putRules replaces the caller's rules. It succeeds once a restore would keep them.
+// putRules replaces the caller's rules. It succeeds once a restore would keep them, and every gateway has them.
 func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	if len(caller.AllowedTables) > 0 {
 		return errRulesForbidden
@@ -88,6 +88,9 @@ func (a *API) putRules(w http.ResponseWriter, r *http.Request, caller auth.Calle
 		return err
 	}
 	if err := a.waitForChangeLog(r.Context(), "the rules are in force, but a restore could undo them"); err != nil {
+		return err
+	}
+	if err := a.confirmRules(r.Context()); err != nil {
 		return err
 	}
 	return writeRules(w, definition)
