@@ -41,6 +41,9 @@ func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []by
 	}
 	if request.format.estimateCost(wire) <= maxSmallBodyBytes {
 		record, err := a.decodeSmallBody(request, wire)
+		if errors.Is(err, errRulesNeedSlot) {
+			record, err = a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, maxSmallBatchBytes)
+		}
 		if !errors.Is(err, errBodyTooLarge) { // A batch past its limit has the same code.
 			return record, err
 		}
@@ -64,14 +67,20 @@ func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire 
 	a.Overload.Release(&request.permit, 0)
 	waitCtx, cancel := context.WithTimeoutCause(ctx, MaxAdmissionWait, request.fairShareError)
 	defer cancel()
-	slot, err := job.Acquire(waitCtx)
-	if err != nil {
+	slot, memoryBytes := job.NewHeldSlot(), estimateDecodeMemory(maxBatchBytes)
+	defer slot.Release()
+	if slot.Yield(waitCtx) != nil {
 		return nil, context.Cause(waitCtx)
 	}
-	defer slot.Release()
-	memoryBytes := estimateDecodeMemory(maxBatchBytes)
-	if a.DecodeMemory.Acquire(waitCtx, memoryBytes) != nil {
-		return nil, context.Cause(waitCtx)
+	if !a.DecodeMemory.TryAcquire(memoryBytes) {
+		slot.Release() // The memory may be that of a request that has yielded this slot.
+		if a.DecodeMemory.Acquire(waitCtx, memoryBytes) != nil {
+			return nil, context.Cause(waitCtx)
+		}
+		if slot.Yield(waitCtx) != nil {
+			a.DecodeMemory.Release(memoryBytes)
+			return nil, context.Cause(waitCtx)
+		}
 	}
 	defer a.DecodeMemory.Release(memoryBytes)
 	if err := a.admitBody(ctx, request, wire); err != nil {
@@ -79,7 +88,7 @@ func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire 
 	}
 	a.Overload.MarkPreemptible(&request.permit)
 	defer a.Overload.ReleaseSlot(&request.permit)
-	request.yield = func() { a.Overload.Yield(&request.permit) }
+	request.yield, request.yieldDecodeSlot = func() { a.Overload.Yield(&request.permit) }, func() error { return slot.Yield(ctx) }
 	return a.decodeBody(request, wire, protocol.MaxBodyBytes, maxBatchBytes)
 }
 
@@ -163,7 +172,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	if request.isIdempotent() && request.idempotencyKey == "" {
 		header.SetMayBeRegrouped()
 	}
-	header.SetRequestSize(len(decoded), result.Batch.RowCount)
+	header.SetRequestSize(ruleOutcome.estimateKeptBytes(result, len(decoded)), result.Batch.RowCount-ruleOutcome.dropped.CountRows())
 	if a.Authenticator.IsViewUnverified() {
 		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
@@ -95,9 +96,11 @@ type ingestRequest struct {
 	*tenantSettings
 	state *tenantState
 	// rules is nil if the tenant has none.
-	rules          *rules.Set
-	startedAt      time.Duration
-	keySecret      string
+	rules     *rules.Set
+	startedAt time.Duration
+	keySecret string
+	// view is the one that admitted the headers.
+	view           *clusterview.View
 	clusterVersion int
 	idempotencyKey string
 	// firstAttemptTime is from parseFirstAttempt.
@@ -111,6 +114,8 @@ type ingestRequest struct {
 	omittedKeyCount int
 	// yield is [protocol.Options.Yield]. It is nil for a small body.
 	yield func()
+	// yieldDecodeSlot lets other tenants use the slot of a large body. It is nil if yield is.
+	yieldDecodeSlot func() error
 	// admittedAt is the uptime at which permit was granted after admissionWait, and decodeTime is CPU time.
 	admittedAt, admissionWait, decodeTime time.Duration
 	// uploadWait is the time on the bulk path, before which permit is released.
@@ -181,7 +186,10 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 	}
 	request.wireBytes = len(wire.Bytes)
 	request.endStage(stageBody)
-	if err := a.admitBody(r.Context(), request, wire.Bytes); err != nil {
+	if err = a.refreshRules(request); err == nil {
+		err = a.admitBody(r.Context(), request, wire.Bytes)
+	}
+	if err != nil {
 		wire.Release()
 		return err
 	}
@@ -230,7 +238,7 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	if err := release.CheckClusterVersion(version); err != nil && version != 0 {
 		return apierror.New(apierror.Unavailable, "metastore_unavailable", "this gateway has not joined the cluster: %v", err)
 	}
-	request.clusterVersion, request.state = version, a.tenants.GetOrCreate(owner)
+	request.view, request.clusterVersion, request.state = view, version, a.tenants.GetOrCreate(owner)
 	request.tenantSettings = a.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
 		return err

@@ -17,17 +17,59 @@ import (
 const (
 	// maxSmallRuleTime is the CPU time of its rules after which a small request starts again as a large one, which others can preempt.
 	maxSmallRuleTime = 10 * time.Millisecond
-	// maxRuleTime bounds how long the rules of one request hold a large decode slot.
+	// maxRuleTime bounds the CPU time of the rules of one request.
 	maxRuleTime = time.Second
 )
 
 var errRulesTooSlow = apierror.New(apierror.TooLarge, "rule_time_exceeded",
 	"the tenant's rules take over %v of CPU time for this request: split it, or simplify their regular expressions", maxRuleTime)
 
+// errRulesNeedSlot ends the attempt to decode a request as a small one.
+var errRulesNeedSlot = errors.New("the rules exceed the CPU time of a small request")
+
+// refreshRules takes the rules of the current view, since the sender decides how long the body takes after admitHeaders.
+func (a *API) refreshRules(request *ingestRequest) (err error) {
+	if view := a.Views.GetView(); view != request.view {
+		if owner, exists := view.GetTenant(request.owner.ID); exists && owner.Ref() == request.owner.Ref() {
+			request.rules, err = a.Rules.GetRules(owner, view.GetClusterVersion())
+		}
+	}
+	return err
+}
+
 // ruleOutcome is the result of [rules.Set.Apply].
 type ruleOutcome struct {
 	redacted *batch.Batch
 	dropped  batch.RowSet
+}
+
+// estimateKeptBytes returns the part of bodyBytes that the events which are not dropped account for, in proportion to their size as JSON.
+func (o ruleOutcome) estimateKeptBytes(result *protocol.Result, bodyBytes int) int {
+	if len(o.dropped) == 0 {
+		return bodyBytes
+	}
+	const eventBytes, timeBytes, memberBytes, scalarBytes = len("{}"), len(`"time":"2027-01-08T04:00:00Z",`), len(`"":"",`), 4
+	var keptSize, totalSize float64
+	addSize := func(row, size int) {
+		if totalSize += float64(size); !o.dropped.Contains(row) {
+			keptSize += float64(size)
+		}
+	}
+	for row := range result.Batch.RowCount {
+		if addSize(row, eventBytes); !result.UntimedRows.Contains(row) {
+			addSize(row, timeBytes)
+		}
+	}
+	for _, column := range result.Batch.Columns {
+		for index, row := range column.Rows {
+			valueBytes := scalarBytes
+			if column.Kind.HasDictionary() {
+				valueBytes = len(column.Dictionary.Value(column.Codes[index]))
+			}
+			addSize(int(row), memberBytes+len(column.Name)+valueBytes)
+		}
+	}
+	return int(float64(bodyBytes) * keptSize / totalSize)
 }
 
 // evaluateRules runs within the stopwatch of the decode, so its time is charged to the tenant, and its goroutine keeps its thread.
@@ -43,8 +85,9 @@ func (r *ingestRequest) evaluateRules(result *protocol.Result, options protocol.
 			return errRulesTooSlow
 		case options.Yield != nil:
 			options.Yield()
+			return r.yieldDecodeSlot()
 		case elapsed > maxSmallRuleTime:
-			return errBodyTooLarge
+			return errRulesNeedSlot
 		}
 		return nil
 	}})
