@@ -37,8 +37,12 @@ type Options struct {
 	// ReceiptTime is the time of the events that have none.
 	ReceiptTime  time.Time
 	TimeSettings eventtime.Settings
+	// SkipsTimeReview is [eventtime.Parser.SkipsReview].
+	SkipsTimeReview bool
 	// DecimalSeparator is that of a CSV: ".", ",", or empty if its numbers decide.
 	DecimalSeparator string
+	// EventIDField is the tenant's, whose cells in a CSV keep their spelling.
+	EventIDField string
 	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
 	// batch, which can be a thousand times that of the body.
 	MaxBatchBytes int
@@ -66,6 +70,8 @@ type Result struct {
 	CreatedRows batch.RowSet
 	// UntimedRows holds the rows that have the time of receipt.
 	UntimedRows batch.RowSet
+	// GuessedTimeRows holds the other rows whose time is [eventtime.Selection.IsGuessed].
+	GuessedTimeRows batch.RowSet
 	// KeyTimes is [batch.Header.KeyTimes].
 	KeyTimes []batch.KeyTime
 
@@ -78,9 +84,10 @@ func (r *Result) Release() { r.entry.release() }
 // Sink receives the events of one request at a time.
 type Sink struct {
 	*batch.Builder
-	// TimeParser, DecimalSeparator and MaxBatchBytes follow the Options of the current request.
+	// TimeParser, DecimalSeparator, EventIDField and MaxBatchBytes follow the Options of the current request.
 	TimeParser       eventtime.Parser
 	DecimalSeparator string
+	EventIDField     string
 	MaxBatchBytes    int
 	// ContentKeys and RenamePrefixes are those of the Result. A decoder sets them once.
 	ContentKeys    ContentKeyMode
@@ -90,6 +97,7 @@ type Sink struct {
 	receiptNanos        int64
 	hasFractionalTime   bool
 	untimedRows         batch.RowSet
+	guessedTimeRows     batch.RowSet
 	keyTimes            []batch.KeyTime
 	yield               func()
 }
@@ -113,6 +121,9 @@ func (s *Sink) EndUntimedEvent() error {
 	s.untimedRows.Add(s.RowCount())
 	return s.EndRow(s.receiptNanos)
 }
+
+// MarkTimeGuessed adds the current event to [Result.GuessedTimeRows].
+func (s *Sink) MarkTimeGuessed() { s.guessedTimeRows.Add(s.RowCount()) }
 
 // SetKeyTime adds the current event to [Result.KeyTimes].
 func (s *Sink) SetKeyTime(unixNanos int64) {
@@ -163,10 +174,10 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	}
 	entry.bodyBytes = len(body)
 	entry.sink.receiptNanos, entry.sink.hasFractionalTime, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), false, entry.sink.untimedRows[:0]
-	entry.sink.keyTimes, entry.sink.yield = entry.sink.keyTimes[:0], options.Yield
-	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
+	entry.sink.keyTimes, entry.sink.guessedTimeRows, entry.sink.yield = entry.sink.keyTimes[:0], entry.sink.guessedTimeRows[:0], options.Yield
+	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime, SkipsReview: options.SkipsTimeReview}
 	entry.sink.DecimalSeparator, entry.sink.MaxBatchBytes = options.DecimalSeparator, cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
-	entry.sink.maxSharedFieldCount = cmp.Or(options.maxSharedFieldCount, maxAttributeCount)
+	entry.sink.EventIDField, entry.sink.maxSharedFieldCount = options.EventIDField, cmp.Or(options.maxSharedFieldCount, maxAttributeCount)
 	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
 	if err := entry.decode(body); err != nil {
 		entry.release()
@@ -178,7 +189,8 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 		return nil, NewError(CodeTooLarge, "", err)
 	}
 	entry.result = Result{
-		Batch: events, UntimedRows: entry.sink.untimedRows, KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
+		Batch: events, UntimedRows: entry.sink.untimedRows, GuessedTimeRows: entry.sink.guessedTimeRows,
+		KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
 		RenamePrefixes:  entry.sink.RenamePrefixes,
 		SelfIdentifying: entry.sink.hasFractionalTime || options.Table == tenant.Spans && hasSpanID(events),
 	}

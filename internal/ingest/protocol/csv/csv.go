@@ -45,7 +45,9 @@ type Reader struct {
 	// keys holds the quoted name and the colon of each column.
 	keys            [][]byte
 	headerCellCount int
-	event           []byte
+	// eventIDKey is the element of keys for Options.EventIDField, or nil.
+	eventIDKey []byte
+	event      []byte
 }
 
 // Options are a sender's choices of how a table is read. The zero value is the default.
@@ -54,6 +56,8 @@ type Options struct {
 	TimeFieldName string
 	// DecimalSeparator is "." or ",".
 	DecimalSeparator string
+	// EventIDField is the tenant's event_id_field.
+	EventIDField string
 }
 
 // CheckDecimalSeparator fails unless separator is a valid Options.DecimalSeparator.
@@ -78,7 +82,9 @@ func NewReader(input *bufio.Reader, options Options) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{dialect: detected, records: newRecordReader(input, detected)}
-	r.setColumns(detected.columnNames)
+	if r.setColumns(detected.columnNames); options.EventIDField != "" {
+		r.eventIDKey = formatKey(options.EventIDField)
+	}
 	r.numbers = numberFormat{expectsCommas: detected.separator == ';', declared: map[string]decimalEvidence{".": hasDecimalPoint, ",": hasDecimalComma}[options.DecimalSeparator]}
 	for _, row := range detected.parseSample(sample) {
 		for column, cell := range row.cells {
@@ -136,8 +142,10 @@ func (r *Reader) addColumn(name string) {
 	if name == "" {
 		name = "column_" + strconv.Itoa(len(r.keys)+1)
 	}
-	r.keys = append(r.keys, append(batch.AppendJSONString(nil, []byte(name)), ':'))
+	r.keys = append(r.keys, formatKey(name))
 }
+
+func formatKey(name string) []byte { return append(batch.AppendJSONString(nil, []byte(name)), ':') }
 
 func (r *Reader) appendObject(row *Row, cells []string) error {
 	row.Event = append(row.Event, '{')
@@ -165,7 +173,9 @@ func (r *Reader) appendObject(row *Row, cells []string) error {
 
 func (r *Reader) appendValue(row *Row, column int, cell string) (err error) {
 	var number, notice string
-	if mayBeNumber(cell) {
+	if isNumeric := mayBeNumber(cell); isNumeric && bytes.Equal(r.keys[column], r.eventIDKey) {
+		number = r.numbers.convertID(cell)
+	} else if isNumeric {
 		number, notice, err = r.numbers.convertNumber(column, cell)
 	}
 	switch row.Notice = cmp.Or(notice, row.Notice); {

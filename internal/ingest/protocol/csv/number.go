@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -100,4 +101,19 @@ func (f *numberFormat) convertNumber(column int, cell string) (number, notice st
 		return commaNumberConverter.Replace(cell), noticeDecimalComma, nil
 	}
 	return "", noticeTextNumber, nil
+}
+
+// convertID returns cell if it is the only spelling of its number, and otherwise "". So distinct IDs, such as 1.1 and 1.10, stay
+// distinct, and no other row decides the type of one. REQUIRES: mayBeNumber.
+func (f *numberFormat) convertID(cell string) (number string) {
+	if integer, err := strconv.ParseInt(cell, 10, 64); err == nil {
+		number = strconv.FormatInt(integer, 10)
+	} else if value, err := strconv.ParseFloat(cell, 64); err == nil && strings.Contains(cell, ".") &&
+		(!hasTwoReadings(cell) || f.declared == hasDecimalPoint || f.declared == 0 && !f.expectsCommas) {
+		number = strconv.FormatFloat(value, 'f', -1, 64)
+	}
+	if number != cell {
+		return ""
+	}
+	return number
 }

@@ -46,9 +46,14 @@ type Parser struct {
 	Settings
 	// ReceiptTime supplies the year of a date that has none, and bounds the numbers that may be durations.
 	ReceiptTime time.Time
+	// SkipsReview reads times as cluster version 3 does, without review.go and line_review.go. An event's key has its time, so all
+	// gateways of a cluster must read it alike.
+	SkipsReview bool
 
 	// hasUnknownZone ends the loading of the zones that timestamps name, because each miss searches the file system.
 	hasUnknownZone bool
+	// unknownZones has the misses among the zones that other fields name.
+	unknownZones []string
 }
 
 // ParseValue parses text that is one timestamp, in any known format.
@@ -156,7 +161,9 @@ func (p *Parser) resolveParts(parts *timeParts) (unixNanos int64, ok bool) {
 	}
 	localSeconds := int64(countEpochDays(year, month, day))*secondsPerDay + int64(parts.secondOfDay)
 	offsetSeconds := parts.offsetSeconds
-	if !parts.hasOffset {
+	if parts.zone != nil {
+		_, offsetSeconds = lookupOffset(parts.zone, localSeconds)
+	} else if !parts.hasOffset {
 		if offsetSeconds, ok = p.resolveZone(parts.zoneName, localSeconds); !ok {
 			return 0, false
 		}

@@ -22,6 +22,8 @@ type Field struct {
 	timeOfDayName string
 	// hasZonePart marks a field whose part is its time zone.
 	hasZonePart bool
+	// part is set by LookupPart alone.
+	part partKind
 }
 
 // IsInstant reports whether the name has a word such as date or timestamp, which the name of a duration never has.

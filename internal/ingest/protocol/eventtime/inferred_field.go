@@ -25,6 +25,8 @@ type nameWord struct {
 	class nameClass
 	// isTime marks the words of which a name needs one, and isInstant those that no duration has in its name.
 	isTime, isInstant bool
+	// isUTC marks the words that name that zone.
+	isUTC bool
 }
 
 // nameWords is an allowlist: any other word, as in expires_at and user.created_at, shows that a name dates something else.
@@ -34,8 +36,9 @@ var nameWords = func() map[string]nameWord {
 		`timestamp stamp datetime date ts epoch at when zeitstempel zeitpunkt datum fecha horodatage дата 日時 日付 日期 时间戳 일시`: {class: classOccurrence, isTime: true, isInstant: true},
 		`time dt on zeit uhrzeit hora heure tijd время 時刻 时间 시간`:                                                           {class: classOccurrence, isTime: true},
 		`event evt log logged audit activity access action operation record recorded entry message msg request req transaction
-			occurred generated emitted detected detection alert utc gmt local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
+			occurred generated emitted detected detection alert local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
 			us usec micros ns nano nanos str string meta metadata header id fields attributes source system`: {class: classOccurrence},
+		`utc gmt`: {class: classOccurrence, isUTC: true},
 		`created`: {class: classCreation, isTime: true, isInstant: true},
 		`query call attempt visit click scan order payment purchase sale trade`:                      {class: classSubject},
 		`create creation start started begin published sent inserted first seen data payload detail`: {class: classCreation},
@@ -71,7 +74,9 @@ func classifyName(name []byte) (combined nameWord) {
 		if word.class == 0 || word.class == classSubject && bytes.IndexByte(name[end:], '.') >= 0 || end == len(name) && string(text) == "id" {
 			return nameWord{}
 		}
-		combined = nameWord{class: max(combined.class, word.class), isTime: combined.isTime || word.isTime, isInstant: combined.isInstant || word.isInstant}
+		combined = nameWord{
+			class: max(combined.class, word.class), isTime: combined.isTime || word.isTime, isInstant: combined.isInstant || word.isInstant, isUTC: combined.isUTC || word.isUTC,
+		}
 	}
 	if !combined.isTime {
 		return nameWord{}
@@ -94,15 +99,17 @@ func (s *Selector) inferTime(candidates []candidate) Selection {
 			// Ten digits in request_time are more probably a duration in nanoseconds.
 			isTime = s.isRecent(nanos) && (name.isInstant || len(current.text) >= len("1000000000000"))
 		}
+		var joinedText []byte
 		if !isTime && index+1 < len(candidates) { // The time of day may be in the next field.
-			nanos, isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[index+1].text))
+			joinedText = slices.Concat(current.text, []byte(" "), candidates[index+1].text)
+			nanos, isTime = s.parseOtherFormat(joinedText)
 		}
 		mayRecur := name.class == classCreation || name.class == classSubject
 		if isTime && mayRecur && s.isOlderThan(nanos, maxCreationAge) && s.hasMessage(name.class) {
 			continue
 		}
 		if isTime && nanos >= minNumberNanos && !s.isFuture(nanos) {
-			selection, bestClass = Selection{UnixNanos: nanos, HasTime: true, MayRecur: mayRecur, ReplacedIndex: -1}, name.class
+			selection, bestClass = Selection{UnixNanos: nanos, HasTime: true, MayRecur: mayRecur, ReplacedIndex: -1, index: index, joinedText: joinedText}, name.class
 		} else if _, isTimestamp := matchTimestamp(current.text, new(timeParts)); isTimestamp {
 			// A field of a later class does not silently replace an unusable timestamp.
 			selection.HasTime, bestClass = false, name.class+1

@@ -21,6 +21,12 @@ type LineClock struct {
 	// UnixNanos is the time of the last line, if HasTime.
 	UnixNanos int64
 	HasTime   bool
+	// IsGuessed marks a time that the line contradicts, or that has another plausible reading.
+	IsGuessed bool
+	// UnreviewedNanos is [Selection.UnreviewedNanos] for the last line that had a timestamp.
+	UnreviewedNanos int64
+	// followsWords reports that the last timestamp was not the start of its line.
+	followsWords bool
 	// followsHeader is set from a line with a timestamp and no indentation to the next such line without a timestamp.
 	followsHeader bool
 	// linePrefix is the word before a colon that starts the last line with a timestamp. followsGrepMatch reports that the timestamp
@@ -62,12 +68,20 @@ func isHTTPDateHeader(line []byte) bool {
 // ReadLine sets the clock to the time of line, and reports whether the line has a timestamp of its own, usable or not.
 func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 	var parts timeParts
+	followedHeader := c.followsHeader
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts); hasTimestamp {
-		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
+		if c.UnixNanos, c.HasTime = parser.resolveParts(&parts); c.HasTime {
+			c.UnreviewedNanos = c.UnixNanos
+		}
 		c.noteGrepMatch(parser, line)
+	} else if c.readGrepContext(parser, line) {
+		c.IsGuessed = false
 		return true
 	}
-	return c.readGrepContext(parser, line)
+	if parser.SkipsReview {
+		return hasTimestamp
+	}
+	return c.reviewLine(parser, line, &parts, hasTimestamp, followedHeader)
 }
 
 // ReadObservedLine is ReadLine for a line that a collector read at observedNanos. A timestamp without a zone is unusable if
@@ -76,7 +90,15 @@ func (c *LineClock) ReadObservedLine(parser *Parser, line []byte, observedNanos 
 	var parts timeParts
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts) && !parts.followsText; hasTimestamp {
 		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
-		hasZone := parser.Zone != nil || parts.hasOffset || parts.zoneName != nil || parts.unixNanos != 0
+	}
+	if !parser.SkipsReview && !parts.followsText && !IsIndented(line) {
+		alone := LineClock{UnixNanos: c.UnixNanos, HasTime: c.HasTime} // A record has the same time in any request.
+		if alone.reviewLine(parser, line, &parts, hasTimestamp, false) {
+			c.UnixNanos, c.HasTime, c.followsHeader, hasTimestamp = alone.UnixNanos, alone.HasTime, true, true
+		}
+	}
+	if hasTimestamp {
+		hasZone := parser.Zone != nil || parts.hasZone()
 		if !hasZone && observedNanos > 0 && isZoneOffset(time.Unix(0, observedNanos).Sub(time.Unix(0, c.UnixNanos))) {
 			c.HasTime = false
 		}
@@ -153,7 +175,7 @@ func (p *Parser) findTimestamp(wholeLine []byte, parts *timeParts) bool {
 		value, isKey := cutAssignment(line[offset:])
 		if isKey && p.matchFieldValue(word, value, parts) && !endsWithSQLKeyword(line[:start]) ||
 			wordCount == 0 && start <= len("#") && p.matchLeadingField(word, line[offset:], parts) {
-			parts.followsText = followsText
+			parts.followsText, parts.isKeyValue = followsText, isKey
 			return true
 		}
 		hasLineNumber := offset+1 < len(line) && line[offset] == ':' && isLineNumber(line[offset+1:])

@@ -18,22 +18,26 @@ const (
 	maxCreationAge = 5 * 365 * 24 * time.Hour
 )
 
-// Selector chooses the time of one event after another: call AddValue for each time field, then SelectTime.
+// Selector chooses the time of one event after another: call AddValue for each time field and AddPart for each component, then SelectTime.
 type Selector struct {
 	Parser
 	// HasField reports whether the current event has, so far, a field that was not passed to AddValue.
 	HasField func(name string) bool
 
 	candidates []candidate
-	// texts backs candidate.text.
+	// partTexts has the first value of each kind of component, if hasParts.
+	partTexts [partKindLimit][]byte
+	hasParts  bool
+	// texts backs partTexts and candidate.value.
 	texts []byte
 }
 
 type candidate struct {
 	field     *Field
 	unixNanos int64
-	// text is set only if the value is not a time by itself, or other fields decide how it is read.
-	text                                          []byte
+	// text is value, but only if that is not a time by itself, or other fields decide how it is read. joinedText is set if
+	// unixNanos is from value and the time of day in another field.
+	value, text, joinedText                       []byte
 	isTime, isStandard, mayBeDuration, isRepeated bool
 	// followsMessage is set only for classCreation and classSubject.
 	followsMessage bool
@@ -45,6 +49,7 @@ var namedField = Field{rank: 1}
 // Reset starts a request. It returns the description of parser.FieldName.
 func (s *Selector) Reset(parser Parser) *Field {
 	s.Parser, s.candidates, s.texts = parser, s.candidates[:0], s.texts[:0]
+	s.partTexts, s.hasParts = [partKindLimit][]byte{}, false
 	if field := standardFields[parser.FieldName]; field != nil {
 		return field
 	}
@@ -53,8 +58,9 @@ func (s *Selector) Reset(parser Parser) *Field {
 
 // AddValue adds the text of a value, which is not retained.
 func (s *Selector) AddValue(field *Field, text []byte) {
-	s.candidates = append(s.candidates, candidate{field: field})
+	s.candidates = append(s.candidates, candidate{})
 	added := &s.candidates[len(s.candidates)-1]
+	added.field, added.value = field, s.copyText(text)
 	if class := field.words.class; (class == classCreation || class == classSubject) && (!s.candidates[0].isStandard || !s.candidates[0].isTime) {
 		added.followsMessage = s.hasMessage(class)
 	}
@@ -70,10 +76,21 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 		}
 	}
 	if !added.isTime || field.hasZonePart || field.companions != nil {
-		start := len(s.texts)
-		s.texts = append(s.texts, text[:min(len(text), maxTimestampBytes)]...)
-		added.text = s.texts[start:]
+		added.text = added.value
 	}
+}
+
+// AddPart adds the text of a value whose field is from LookupPart.
+func (s *Selector) AddPart(field *Field, text []byte) {
+	if s.partTexts[field.part] == nil && len(text) > 0 {
+		s.partTexts[field.part], s.hasParts = s.copyText(text), true
+	}
+}
+
+func (s *Selector) copyText(text []byte) []byte {
+	start := len(s.texts)
+	s.texts = append(s.texts, text[:min(len(text), maxTimestampBytes)]...)
+	return s.texts[start:]
 }
 
 // hasMessage reports whether the event has, so far, a message whose subject a field of class may date.
@@ -102,12 +119,37 @@ type Selection struct {
 	ReplacedIndex int
 	// MayRecur marks the creation time of a record, which other events about that record have too.
 	HasTime, MayRecur bool
+	// IsGuessed marks a time that another field contradicts, or that has another plausible reading.
+	IsGuessed bool
+	// UnreviewedNanos, unless 0, is the time under Parser.SkipsReview. It still identifies the request, whose ID must not change.
+	UnreviewedNanos int64
+
+	// index is that of the candidate with the time or its date, or -1 if it is from components. joinedText is that of a candidate.
+	index      int
+	joinedText []byte
 }
 
 // SelectTime ends the event.
 func (s *Selector) SelectTime() Selection {
 	candidates := s.candidates
 	s.candidates, s.texts = candidates[:0], s.texts[:0]
+	if len(candidates) == 1 && !s.hasParts { // Most events have one standard time, which needs no review.
+		if only := &candidates[0]; only.isTime && only.isStandard && !only.mayBeDuration && only.unixNanos >= minNumberNanos {
+			return Selection{UnixNanos: only.unixNanos, HasTime: true}
+		}
+	}
+	selection := s.selectByPrecedence(candidates)
+	if !s.SkipsReview && (len(candidates) > 0 || s.hasParts) {
+		selection = s.reviewSelection(candidates, selection)
+	}
+	if s.hasParts {
+		s.partTexts, s.hasParts = [partKindLimit][]byte{}, false
+	}
+	return selection
+}
+
+// selectByPrecedence chooses the first usable field, whatever the others say.
+func (s *Selector) selectByPrecedence(candidates []candidate) Selection {
 	if len(candidates) == 0 {
 		return Selection{ReplacedIndex: -1}
 	}
@@ -121,7 +163,7 @@ func (s *Selector) SelectTime() Selection {
 			index = other
 		}
 	}
-	selection := Selection{UnixNanos: candidates[index].unixNanos, ReplacedIndex: -1, HasTime: true}
+	selection := Selection{UnixNanos: candidates[index].unixNanos, ReplacedIndex: -1, HasTime: true, index: index, joinedText: candidates[index].joinedText}
 	if candidates[index].isStandard && !candidates[index].isRepeated {
 		selection.ReplacedIndex = index
 	}
@@ -163,7 +205,8 @@ func (s *Selector) applyContext(candidates []candidate) {
 			}
 		case !current.isTime && field.timeOfDayName != "":
 			if position := positions[LookupField([]byte(field.timeOfDayName)).rank]; position > 0 {
-				current.unixNanos, current.isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[position-1].text))
+				current.joinedText = slices.Concat(current.text, []byte(" "), candidates[position-1].text)
+				current.unixNanos, current.isTime = s.parseOtherFormat(current.joinedText)
 				current.isStandard, current.mayBeDuration = false, false
 			}
 		}

@@ -17,6 +17,11 @@ type timeParts struct {
 	// mayBeID marks a timestamp that is one run of digits.
 	mayBeID  bool
 	zoneName []byte
+	// zone, unless nil, is the zone that another field names.
+	zone *time.Location
+	// text is the timestamp. isKeyValue marks the value of a key in a line.
+	text       []byte
+	isKeyValue bool
 	// followsText marks the value of a key that comes after the first words of a message.
 	followsText bool
 	// unixNanos, unless zero, replaces the other parts.
@@ -51,6 +56,7 @@ func matchTimestamp(text []byte, parts *timeParts) (rest []byte, isFound bool) {
 		return nil, false
 	}
 	*parts = scanner.timeParts
+	parts.text = text[:size-len(scanner.rest)]
 	return text[size-len(scanner.rest):], true
 }
 

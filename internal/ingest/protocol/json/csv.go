@@ -28,7 +28,7 @@ func (s *shredder) decodeCSV(body []byte) error {
 		return protocol.NewError(protocol.CodeInvalidText, "", err)
 	}
 	input := bufio.NewReaderSize(bytes.NewReader(bytes.TrimPrefix(body, []byte(protocol.ByteOrderMark))), csv.SampleBytes)
-	rows, err := csv.NewReader(input, csv.Options{TimeFieldName: s.sink.TimeParser.FieldName, DecimalSeparator: s.sink.DecimalSeparator})
+	rows, err := csv.NewReader(input, csv.Options{TimeFieldName: s.sink.TimeParser.FieldName, DecimalSeparator: s.sink.DecimalSeparator, EventIDField: s.sink.EventIDField})
 	if err != nil {
 		return protocol.NewError(protocol.CodeInvalidText, "", err)
 	}

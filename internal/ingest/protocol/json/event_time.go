@@ -2,6 +2,7 @@ package json
 
 import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/jsonscan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -44,6 +45,12 @@ func (s *shredder) parseTimeField(offset int, key *keyNode) (next int) {
 		s.scratch, next = s.AppendValue(s.scratch[:0], offset, protocol.MaxDepth-key.depth)
 		text = s.Data[offset:max(next, offset)]
 	}
+	if timeField.IsPart() && next != jsonscan.Failed { // _time never replaces it.
+		s.timeSelector.AddPart(timeField, text)
+		next = s.parseValue(offset, key)
+		key.lastString.inputSerial = 0
+		return next
+	}
 	if len(s.timeCandidates) == batch.MaxFieldsPerEvent {
 		return s.Fail(offset, batch.ErrTooManyFields)
 	}
@@ -63,6 +70,10 @@ func (s *shredder) endEvent() error {
 		}
 	}
 	s.timeCandidates = s.timeCandidates[:0]
+	s.sink.AddObservedTime(selection.UnreviewedNanos)
+	if selection.IsGuessed {
+		s.sink.MarkTimeGuessed()
+	}
 	switch {
 	case !selection.HasTime:
 		return s.sink.EndUntimedEvent()

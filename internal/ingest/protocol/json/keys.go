@@ -30,7 +30,7 @@ const (
 type keyNode struct {
 	field      *batch.Field
 	lastString stringLocation
-	// timeField is nil unless the key may hold the event time by default.
+	// timeField is nil unless the key may hold the event time by default, or a component of it.
 	timeField *eventtime.Field
 	// transitions holds the last two that were seen. Those of the root lead
 	// from the start of an event to its first value.
@@ -163,7 +163,9 @@ func (s *shredder) addKey(parent *keyNode, name []byte) (*keyNode, error) {
 	}
 	key := &keyNode{field: field, parent: parent, depth: parent.depth + 1, childPrefix: string(s.scratch) + "."}
 	keyName := key.childPrefix[len(parent.childPrefix):len(s.scratch)]
-	key.timeField = eventtime.LookupField(s.scratch)
+	if key.timeField = eventtime.LookupField(s.scratch); key.timeField == nil {
+		key.timeField = eventtime.LookupPart(s.scratch)
+	}
 	if parent.children == nil {
 		parent.children = map[string]*keyNode{}
 	}

@@ -31,7 +31,7 @@ func newTextDecoder(sink *protocol.Sink) protocol.Decoder {
 			if len(bytes.TrimLeft(message, " \t")) > 0 {
 				sink.SetString(messageField, message)
 				clock.ReadLine(&sink.TimeParser, message)
-				if err := endLine(sink, clock); err != nil {
+				if err := endLine(sink, &clock); err != nil {
 					return protocol.NewTextError(protocol.CodeInvalidText, body, offset, err)
 				}
 			}
@@ -41,8 +41,12 @@ func newTextDecoder(sink *protocol.Sink) protocol.Decoder {
 	}
 }
 
-func endLine(sink *protocol.Sink, clock eventtime.LineClock) error {
+func endLine(sink *protocol.Sink, clock *eventtime.LineClock) error {
+	sink.AddObservedTime(clock.UnreviewedNanos)
 	if clock.HasTime {
+		if clock.IsGuessed {
+			sink.MarkTimeGuessed()
+		}
 		return sink.EndEvent(clock.UnixNanos)
 	}
 	return sink.EndUntimedEvent()

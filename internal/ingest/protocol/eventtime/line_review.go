@@ -1,0 +1,198 @@
+package eventtime
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// This file checks the result of findTimestamp against the rest of the line, as review.go does for fields.
+
+const (
+	// maxWordsBeforeTimestamp fits a level, a logger and a thread.
+	maxWordsBeforeTimestamp = 3
+	// maxLineGap is how far apart the times of consecutive lines usually are at most.
+	maxLineGap = 24 * time.Hour
+)
+
+// unknownZonePattern matches a zone that the grammar does not read: a full name, or an abbreviation that may be a word.
+var unknownZonePattern = regexp.MustCompile(`^\(?([A-Z][a-z.]+ ){1,3}(Standard|Daylight|Summer) Time\b|^\(?(MES?Z|H[NA]EC|` +
+	`([ECMP]|NP|PH|MY|TR|GS|AR|CLS?|CO|PE|VE|IRS|AF|UZ|MM|BRS|UY|WGS?|YEK|NOV|KRA|IRK|VLA|ALM)T)\b`)
+
+// labelWords introduce a time that a message mentions.
+var labelWords = func() map[string]bool {
+	words := map[string]bool{}
+	for word := range strings.FieldsSeq("at on since until till from to by before after for of between and than is was expires expired due next last") {
+		words[word] = true
+	}
+	return words
+}()
+
+// reviewLine follows the reading of line by findTimestamp, which found parts if hasTimestamp. followedHeader is c.followsHeader
+// before that line. It returns the new hasTimestamp.
+func (c *LineClock) reviewLine(parser *Parser, line []byte, parts *timeParts, hasTimestamp, followedHeader bool) bool {
+	header := line[:min(len(line), maxHeaderBytes+maxTimestampBytes)]
+	if normalized := normalizeTypography(header); normalized != nil {
+		line = append(normalized, line[len(header):]...)
+		c.followsHeader = followedHeader
+		if c.findEntryTimestamp(parser, line, parts) {
+			c.UnixNanos, c.HasTime = parser.resolveParts(parts)
+			hasTimestamp = true
+		} else if hasTimestamp {
+			return true
+		}
+	}
+	if hasTimestamp {
+		c.IsGuessed = false
+	} else if IsIndented(line) || !c.findLateTimestamp(parser, line, parts) {
+		return false
+	}
+	c.followsWords = !bytes.HasPrefix(bytes.TrimPrefix(line, []byte("[")), parts.text)
+	if !c.HasTime || parts.unixNanos != 0 || parts.hasYear && parts.hasZone() {
+		return true
+	}
+	if after, isFirst := bytes.CutPrefix(line, parts.text); isFirst {
+		c.completeTimestamp(parser, parts, nil, after)
+	} else if before, after, isFound := bytes.Cut(line, parts.text); isFound {
+		c.completeTimestamp(parser, parts, before, after)
+	}
+	return true
+}
+
+// findLateTimestamp looks for a timestamp after words that findTimestamp takes for a message. It accepts one that no label precedes,
+// if it is within a short header with a level, or continues a log whose timestamps follow words. Any other time of day in the line
+// makes the time that it inherits a guess.
+func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timeParts) bool {
+	clockOffset := findTimeOfDay(line[:min(len(line), maxHeaderBytes)])
+	if clockOffset < 0 {
+		return false
+	}
+	hasLevel, isLabelled := false, false
+	for offset, wordCount := 0, 0; offset < clockOffset; offset++ {
+		if isSeparator[line[offset]] {
+			isLabelled = isLabelled || line[offset] == '=' || line[offset] == '"'
+			continue
+		}
+		if rest, isFound := matchTimestamp(line[offset:], parts); isFound && parts.hasSeconds && !parts.mayBeID {
+			unixNanos, ok := parser.resolveParts(parts)
+			gap := time.Unix(0, unixNanos).Sub(time.Unix(0, c.UnixNanos)).Abs()
+			isInSequence := c.HasTime && c.followsWords && gap <= maxLineGap
+			if ok && !isLabelled && !parser.isFuture(unixNanos) && len(bytes.Trim(rest, " .)]")) > 0 && (hasLevel && wordCount <= maxWordsBeforeTimestamp || isInSequence) {
+				c.UnixNanos, c.HasTime, c.IsGuessed, c.followsHeader = unixNanos, true, !isInSequence, true
+				return true
+			} else if ok && gap <= time.Second {
+				return false
+			}
+			break
+		}
+		start := offset
+		for offset+1 < len(line) && !isSeparator[line[offset+1]] {
+			offset++
+		}
+		word := line[start : offset+1]
+		isLevel := isHeaderKeyword(word) && (word[len(word)-1] <= 'Z' || start > 0 && line[start-1] == '[')
+		hasLevel, wordCount = hasLevel || isLevel, wordCount+1
+		isLabelled = labelWords[string(bytes.ToLower(word))] || !hasLevel && bytes.HasPrefix(line[offset+1:], []byte(": "))
+	}
+	c.IsGuessed = c.HasTime
+	return false
+}
+
+// findTimeOfDay returns the offset of the first digit that a colon, two digits, a colon and a digit follow, or -1.
+func findTimeOfDay(text []byte) int {
+	for offset := 1; offset+len(":00:0") <= len(text); offset++ {
+		index := bytes.IndexByte(text[offset:len(text)-len("00:0")], ':')
+		if index < 0 {
+			break
+		}
+		if offset += index; text[offset+3] == ':' && isDigit(text[offset-1]) && isDigit(text[offset+1]) && isDigit(text[offset+2]) && isDigit(text[offset+4]) {
+			return offset - 1
+		}
+	}
+	return -1
+}
+
+// completeTimestamp applies the year, the half of the day and the zone that stand apart from a timestamp. before and after surround it.
+func (c *LineClock) completeTimestamp(parser *Parser, parts *timeParts, before, after []byte) {
+	next, hadYear, secondOfDay := bytes.TrimPrefix(after, []byte(" ")), parts.hasYear, parts.secondOfDay
+	if !parts.hasYear && (len(before) >= len("2006") || len(next) > 0 && isDigit(next[0])) {
+		year, isCertain := findYear(parts, before, next, parser.ReceiptTime.Year())
+		if parts.year, parts.hasYear = year, year > 0; year > 0 && !isCertain && year != time.Unix(0, c.UnixNanos).UTC().Year() {
+			c.IsGuessed = true
+		}
+	}
+	if len(next) > len("p.") && next[1] == '.' { // The grammar reads the forms without points.
+		parts.applyMeridiem(next)
+	}
+	if parts.hasYear != hadYear || parts.secondOfDay != secondOfDay {
+		c.UnixNanos, c.HasTime = parser.resolveParts(parts)
+	}
+	if parts.hasZone() {
+		return
+	}
+	var zoneText []byte
+	mayBeOther, isGuessed := false, false
+	if parts.isKeyValue {
+		if zoneText = findZoneValue(after); zoneText == nil {
+			zoneText = findZoneValue(before)
+		}
+	} else if bracketed := bytes.TrimPrefix(after, []byte("]")); bytes.HasPrefix(bracketed, []byte(" [")) || bytes.HasPrefix(bracketed, []byte("[")) {
+		if word, _, _ := bytes.Cut(bytes.TrimLeft(bracketed, " ["), []byte("]")); len(word) > 1 && (word[0] == '+' || word[0] == '-' || isZoneName(word)) {
+			zoneText, mayBeOther = word, !isZoneName(word)
+		}
+	}
+	if zoneText != nil {
+		c.UnixNanos, c.HasTime, isGuessed = parser.resolveWithZoneField(*parts, zoneText, mayBeOther)
+	} else if parser.hasDefaultZone() && mayBeUnknownZone(next) {
+		isGuessed = unknownZonePattern.Match(next[:min(len(next), maxTimestampBytes)])
+	}
+	c.IsGuessed = c.IsGuessed || isGuessed
+}
+
+// findZoneValue returns the value of the first key in text that names a zone, or nil.
+func findZoneValue(text []byte) []byte {
+	for start, end := 0, 0; end < len(text); end++ {
+		if !isSeparator[text[end]] {
+			continue
+		}
+		if value, isKey := cutAssignment(text[end:]); isKey {
+			if field := LookupPart(text[start:end]); field != nil && field.part == partZone {
+				if length := bytes.IndexAny(value, " \t\",}"); length >= 0 {
+					return value[:length]
+				}
+				return value
+			}
+		}
+		start = end + 1
+	}
+	return nil
+}
+
+// mayBeUnknownZone is a fast test that every match of unknownZonePattern passes.
+func mayBeUnknownZone(text []byte) bool {
+	scanner := timestampScanner{rest: text}
+	scanner.scanByte('(')
+	word := scanner.scanLetters()
+	return len(word) > 0 && word[0] <= 'Z' &&
+		(strings.IndexByte("TZC", word[len(word)-1]) >= 0 || word[len(word)-1] > 'Z' && bytes.Contains(text[:min(len(text), maxTimestampBytes)], []byte(" Time")))
+}
+
+// findYear returns the year of a timestamp without one, or 0: that of an equal date in the header, or else a year that stands alone
+// before or right after it. That may be a process ID, so it is not certain.
+func findYear(parts *timeParts, before, next []byte, latestYear int) (year int, isCertain bool) {
+	const maxAgeYears = 40
+	if digits, rest := cutDigits(next); len(digits) == len("2006") && (len(rest) == 0 || isSeparator[rest[0]]) {
+		year = parseNumber(digits, latestYear-maxAgeYears, latestYear)
+	}
+	for word := range bytes.FieldsFuncSeq(before, func(character rune) bool { return character < 0x80 && isSeparator[byte(character)] }) {
+		if len(word) == len("2006") {
+			year = max(year, parseNumber(word, latestYear-maxAgeYears, latestYear))
+		} else if len(word) < len("20060102") || !isDigit(word[0]) {
+			continue
+		} else if date, isDate := matchDate(word); isDate && date.hasYear && date.month == parts.month && date.day == parts.day {
+			return date.year, true
+		}
+	}
+	return max(year, 0), false
+}

@@ -1,0 +1,281 @@
+package eventtime
+
+import (
+	"bytes"
+	"time"
+)
+
+const (
+	// maxDisagreement is how far apart two times of one event may be, such as its start and its end, and still agree.
+	maxDisagreement = 5 * time.Minute
+	// Every zone's offset is a multiple of zoneStep, up to maxZoneOffset.
+	zoneStep, maxZoneOffset = 15 * time.Minute, 14 * time.Hour
+)
+
+// reading is a time that is under review.
+type reading struct {
+	Selection
+	// parts is valid if hasParts. A number has none.
+	parts    timeParts
+	hasParts bool
+	// isUTC reports that the name of the field with the time of day says so, and hasZoneField that another field has a zone.
+	isUTC, hasZoneField bool
+}
+
+// reviewSelection checks the choice of selectByPrecedence against the other fields of the event. It completes the time from
+// those that hold its components, and marks it as guessed if one that dates the event too disagrees.
+func (s *Selector) reviewSelection(candidates []candidate, selected Selection) Selection {
+	r := reading{Selection: selected}
+	if s.normalizeCandidates(candidates) {
+		r.Selection = s.selectByPrecedence(candidates)
+	}
+	if r.joinedText != nil {
+		if _, isDate := matchDate(candidates[r.index].value); !isDate { // The hour has been read as its day.
+			r.HasTime = false
+		}
+	}
+	if s.FieldName == "" && (!r.HasTime || !candidates[r.index].field.acceptsAnyNumber) {
+		s.assembleTime(candidates, &r)
+	}
+	if r.HasTime && (r.hasParts || s.hasParts || candidates[r.index].field.words.isUTC) {
+		s.applyParts(candidates, &r)
+	}
+	if r.HasTime && s.FieldName == "" && r.index >= 0 && !candidates[r.index].field.acceptsAnyNumber {
+		s.compareCandidates(candidates, &r)
+	}
+	if r.ReplacedIndex = selected.ReplacedIndex; !r.HasTime || r.UnixNanos != selected.UnixNanos {
+		r.ReplacedIndex = -1
+	}
+	if r.IsGuessed = r.IsGuessed && r.HasTime; selected.HasTime && !selected.MayRecur {
+		r.UnreviewedNanos = selected.UnixNanos
+	}
+	return r.Selection
+}
+
+// normalizeCandidates reads again the values that typography has made unusable, and reports whether there are any.
+func (s *Selector) normalizeCandidates(candidates []candidate) (isChanged bool) {
+	for index := range candidates {
+		if current := &candidates[index]; !current.isTime {
+			if normalized := normalizeTypography(current.value); normalized != nil {
+				current.value, current.text, isChanged = normalized, normalized, true
+				if !current.field.isPart && !current.field.isInferred {
+					current.unixNanos, current.isTime = s.parseOtherFormat(normalized)
+				}
+			}
+		}
+	}
+	return isChanged
+}
+
+// parseParts sets r.parts to the selected value, and reports false for a number.
+func (r *reading) parseParts(candidates []candidate) bool {
+	if !r.hasParts && r.joinedText != nil {
+		r.parts, r.hasParts = matchWhole(r.joinedText)
+	} else if !r.hasParts && r.index >= 0 && !candidates[r.index].field.hasZonePart {
+		_, r.hasParts = matchTimestamp(bytes.Trim(candidates[r.index].value, " []"), &r.parts)
+		r.hasParts = r.hasParts && r.parts.unixNanos == 0
+	}
+	return r.hasParts
+}
+
+// datesEvent reports whether the name of c says that it has the time of the event itself.
+func (c *candidate) datesEvent() bool {
+	return !c.field.isPart && c.field.companions == nil && c.field.words.class <= classOccurrence
+}
+
+// assembleTime joins a date and a time of day from different fields, unless one field that dates the event has both.
+func (s *Selector) assembleTime(candidates []candidate, r *reading) {
+	var date timeParts
+	dateIndex, hasDate := -1, false
+	if r.HasTime {
+		source := &candidates[r.index]
+		if r.joinedText == nil && r.UnixNanos%int64(zoneStep) == 0 {
+			date, hasDate = s.readDate(source)
+		}
+		if hasDate {
+			dateIndex = r.index
+		} else if r.UnixNanos >= minNumberNanos && (!source.field.isInferred || source.datesEvent()) {
+			return
+		}
+	}
+	if !hasDate {
+		if date, dateIndex, hasDate = s.findDate(candidates, !r.HasTime); !hasDate {
+			return
+		}
+	}
+	timeOfDay, timeIndex, hasTimeOfDay := s.findTimeOfDay(candidates, dateIndex)
+	if !hasTimeOfDay {
+		return
+	}
+	date.secondOfDay, date.nanos = timeOfDay.secondOfDay, timeOfDay.nanos
+	// The zone of a date or of a placeholder is often only that of its serializer.
+	if date.hasOffset && date.offsetSeconds == 0 && (s.getZoneText() != nil || !s.hasDefaultZone()) {
+		date.hasOffset = false
+	}
+	if timeOfDay.hasZone() && (!timeOfDay.hasPlaceholderDate() || timeOfDay.offsetSeconds != 0) {
+		date.offsetSeconds, date.hasOffset, date.zoneName = timeOfDay.offsetSeconds, timeOfDay.hasOffset, timeOfDay.zoneName
+	}
+	*r = reading{Selection: Selection{index: dateIndex}, parts: date, hasParts: true, isUTC: timeIndex >= 0 && candidates[timeIndex].field.words.isUTC}
+	if r.UnixNanos, r.HasTime = s.resolveParts(&date); dateIndex >= 0 && !candidates[dateIndex].datesEvent() {
+		r.HasTime, r.MayRecur = r.HasTime && !s.isFuture(r.UnixNanos), true
+	}
+}
+
+// readDate reads a date without a time of day. Spreadsheets, databases and data frames write it as its midnight.
+func (s *Selector) readDate(source *candidate) (date timeParts, ok bool) {
+	if date, ok = matchWhole(source.value); ok && date.unixNanos == 0 {
+		return date, date.isMidnight() && !date.hasPlaceholderDate()
+	} else if unixNanos, isNumber := s.ParseRecentUnixTime(source.value); isNumber {
+		year, month, day := time.Unix(0, unixNanos).UTC().Date()
+		return timeParts{year: year, month: int(month), day: day, hasYear: true}, unixNanos%(secondsPerDay*nanosPerSecond) == 0
+	}
+	return matchDate(source.value)
+}
+
+// findDate returns the index of the candidate with the date, or -1 if it has several fields. Unless allowsAnyClass, that dates the event.
+func (s *Selector) findDate(candidates []candidate, allowsAnyClass bool) (date timeParts, dateIndex int, ok bool) {
+	monthText, dayText := s.partTexts[partMonth], s.partTexts[partDay]
+	for index := range candidates {
+		current := &candidates[index]
+		if current.field.isPart || current.followsMessage || !current.datesEvent() && (!allowsAnyClass || current.field.words.class == 0) {
+			continue
+		}
+		switch found, isDate := s.readDate(current); {
+		case isDate && (!ok || current.datesEvent() && !candidates[dateIndex].datesEvent()):
+			date, dateIndex, ok = found, index, true
+		case !current.datesEvent() || !current.field.words.isInstant:
+		case dayText == nil && parseNumber(current.value, 1, 31) > 0:
+			dayText = current.value
+		case monthText == nil && nameNumbers[string(bytes.ToLower(current.value))] > 0:
+			monthText = current.value
+		}
+	}
+	if ok && candidates[dateIndex].datesEvent() {
+		return date, dateIndex, true
+	} else if whole, isDate := s.readDate(&candidate{value: dayText}); isDate {
+		return whole, -1, true
+	}
+	month, day := max(parseNumber(monthText, 1, 12), nameNumbers[string(bytes.ToLower(bytes.TrimSuffix(monthText, []byte("."))))]), parseNumber(dayText, 1, 31)
+	if month > 0 && day > 0 {
+		return timeParts{month: month, day: day}, -1, true
+	}
+	return date, dateIndex, ok
+}
+
+// findTimeOfDay prefers the candidate after dateIndex. timeIndex is -1 for a time from other fields.
+func (s *Selector) findTimeOfDay(candidates []candidate, dateIndex int) (timeOfDay timeParts, timeIndex int, ok bool) {
+	for offset := range candidates {
+		timeIndex = (dateIndex + 1 + offset) % len(candidates)
+		if current := &candidates[timeIndex]; current.datesEvent() || dateIndex >= 0 && current.field.words.class == candidates[dateIndex].field.words.class {
+			if timeOfDay, ok = matchTimeOfDay(current.value); ok {
+				return timeOfDay, timeIndex, true
+			}
+		}
+	}
+	for _, kind := range [...]partKind{partTimeOfDay, partHour} {
+		if timeOfDay, ok = matchTimeOfDay(s.partTexts[kind]); ok {
+			return timeOfDay, -1, true
+		}
+	}
+	hour, minute, second := parseNumber(s.partTexts[partHour], 0, 23), parseNumber(s.partTexts[partMinute], 0, 59), parseNumber(s.partTexts[partSecond], 0, 60)
+	return timeParts{secondOfDay: hour*secondsPerHour + max(minute, 0)*60 + max(second, 0)}, -1, hour >= 0
+}
+
+func (s *Selector) getZoneText() []byte {
+	if text := s.partTexts[partZone]; text != nil {
+		return text
+	}
+	return s.partTexts[partPossibleZone]
+}
+
+// applyParts completes a timestamp with the year, the half of the day and the zone that it lacks.
+func (s *Selector) applyParts(candidates []candidate, r *reading) {
+	if r.index >= 0 && bytes.HasSuffix(candidates[r.index].value, []byte("Z")) && !r.hasParts || !r.parseParts(candidates) {
+		return
+	}
+	completed := r.parts
+	if year := parseNumber(s.partTexts[partYear], 1970, 2099); !completed.hasYear && year > 0 {
+		completed.year, completed.hasYear = year, true
+	} else if !completed.hasYear && s.partTexts[partYear] != nil {
+		r.IsGuessed = true
+	}
+	completed.applyMeridiem(s.partTexts[partMeridiem])
+	switch zoneText := s.getZoneText(); {
+	case completed.hasZone():
+	case r.isUTC || r.index >= 0 && candidates[r.index].field.words.isUTC:
+		completed.hasOffset = true
+	case zoneText != nil:
+		var isGuessed bool
+		r.UnixNanos, r.HasTime, isGuessed = s.resolveWithZoneField(completed, zoneText, s.partTexts[partZone] == nil)
+		r.IsGuessed, r.hasZoneField = r.IsGuessed || isGuessed, true
+		return
+	}
+	if completed.hasYear != r.parts.hasYear || completed.secondOfDay != r.parts.secondOfDay || completed.hasOffset != r.parts.hasOffset {
+		r.parts = completed
+		r.UnixNanos, r.HasTime = s.resolveParts(&completed)
+	}
+}
+
+// isZoneDifference reports whether difference is the offset of a zone, to within tolerance.
+func isZoneDifference(difference, tolerance time.Duration) bool {
+	offset := difference.Round(zoneStep)
+	return offset != 0 && offset.Abs() <= maxZoneOffset && (difference-offset).Abs() <= tolerance
+}
+
+// readOtherTime returns the time of a candidate that was not selected, unless it is a number that is more probably a duration.
+func (s *Selector) readOtherTime(other *candidate) (unixNanos int64, ok bool) {
+	if unixNanos, ok = other.unixNanos, other.isTime; other.field.isInferred || !other.datesEvent() {
+		unixNanos, ok = s.ParseValue(other.value)
+	}
+	mayBeDuration := other.mayBeDuration || other.field.isInferred && !other.field.words.isInstant && isShortInteger(other.value)
+	return unixNanos, ok && unixNanos >= minNumberNanos && !mayBeDuration
+}
+
+// isLocal reports whether the time of c depends on the default zone.
+func (c *candidate) isLocal() bool {
+	parts, isTimestamp := matchWhole(c.value)
+	if !isTimestamp {
+		parts, isTimestamp = matchDate(c.value)
+	}
+	return isTimestamp && !parts.hasZone() && !c.field.words.isUTC && !c.field.hasZonePart
+}
+
+// compareCandidates marks r as guessed unless the other fields that date the event agree with it. One that shows its zone, or its
+// time of day, corrects it.
+func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
+	source := &candidates[r.index]
+	isConfirmed, hasDisagreement := false, false
+	for index := range candidates {
+		other := &candidates[index]
+		if index == r.index || other.field.isPart || !other.datesEvent() && (!r.MayRecur || other.field.words.class != source.field.words.class) {
+			continue
+		}
+		otherNanos, isTime := s.readOtherTime(other)
+		difference := time.Unix(0, otherNanos).Sub(time.Unix(0, r.UnixNanos))
+		if isTime && difference.Abs() <= maxDisagreement {
+			isConfirmed = isConfirmed || !r.IsGuessed && !source.mayBeDuration || !other.isLocal()
+			continue
+		}
+		isDate := false
+		if r.UnixNanos%int64(zoneStep) == 0 && !r.hasParts && r.joinedText == nil {
+			_, isDate = s.readDate(source)
+		}
+		if !isTime { // Beside a date, it may be a time of day in an unknown form.
+			hasDisagreement = hasDisagreement || isDate && !other.field.words.isInstant
+			continue
+		}
+		_, isOtherDate := s.readDate(other)
+		switch isLocal := source.isLocal() && !r.isUTC; {
+		case isOtherDate && difference.Abs() < 24*time.Hour+maxZoneOffset && difference < maxZoneOffset:
+		case isDate && difference > -maxZoneOffset && difference < 24*time.Hour+maxZoneOffset:
+			r.UnixNanos, r.index, source = otherNanos, index, other
+		case isLocal && !other.isLocal() && isZoneDifference(difference, time.Minute):
+			r.UnixNanos, isConfirmed = r.UnixNanos+int64(difference.Round(zoneStep)), true
+		case (!isLocal || r.hasZoneField) && other.isLocal() && isZoneDifference(difference, time.Minute):
+		default:
+			hasDisagreement = true
+		}
+	}
+	hasTwoReadings := source.mayBeDuration && !s.isCurrent(r.UnixNanos) || r.UnixNanos < minNumberNanos || r.MayRecur && s.hasMessage(classSubject)
+	r.IsGuessed = hasDisagreement || !isConfirmed && (r.IsGuessed || hasTwoReadings)
+}

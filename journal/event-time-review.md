@@ -1,0 +1,42 @@
+# Reviewing the time of an event
+
+## Problem
+
+[The selector](event-time.md) took the first usable value, and never looked at the rest of the event. An independent test found five kinds of silently wrong times:
+a date and a time of day in several columns, a zone in its own field, a timestamp after other words, a year before a syslog header, and no-break spaces.
+
+## Options
+
+| option | result |
+|---|---|
+| A layout for each find | Not built. Each kind has more spellings than were reported |
+| Refuse a request with conflicting times | Not built. Agents drop a refused batch |
+| Count a doubtful time as `untimed` | Not built. The time of receipt is usually worse than the guess, and a backfill would lose its order |
+| Rewrite the selector | Not built. The old reading is still needed, see below |
+| A second step that checks the first one's choice against the whole event | Chosen |
+
+## The rules
+
+- A date, a time of day, a year, AM or PM and a zone combine from any fields. A date at midnight counts as a date, and a time on 1899-12-30 or 1970-01-01 as a time of day.
+  Two values are joined only if the first is a whole date.
+- Fields that date the event must agree within 5 minutes. If a local and an absolute time differ by a zone's offset, that is the zone. Any other difference makes the time a guess.
+- An offset in another field belongs to the timestamp. A zone's name may be the user's, beside a time in UTC, so it is applied and counted as a guess.
+- A number that may be a duration, and a creation time beside a message, [cannot be decided](bugs/event-time-misread.md). They keep their reading, and count as guesses.
+- A line takes a timestamp after up to three words with a level, or one that continues a log whose timestamps follow words. A preposition before it forbids that.
+  Taking any timestamp would move live events that mention an old date out of their retention. A line with any other time of day inherits its time as a guess.
+
+## Upgrade
+
+Event keys contain the time, and a request has an ID only if a time has a fraction. So the review starts at cluster version 4, and a fraction in the old reading still identifies the request.
+Keeping the old time in the keys forever was rejected: two rows with one ID and one date would stay equal, and one would be dropped.
+
+What remains: an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and its retry follows it and is not the same identified request.
+
+## Cost
+
+A line of text takes a few tens of nanoseconds more. An event with one standard time field skips the review.
+
+## Wrong guesses
+
+- Counting runes to skip ASCII lines, and searching each line for its own timestamp, raised an access log from 245 to 385 ns a line.
+- `{"time":1500000000}` beside an old `ts` looked like a case for the review to correct. An earlier test had shown that users rely on the documented order, so it is only counted.
