@@ -110,6 +110,8 @@ type Identity struct {
 	UID string `json:"uid"`
 	// AcceptedUID is the UID under the other secret, during a rotation of the cluster secret.
 	AcceptedUID string `json:"accepted_uid,omitempty"`
+	// EventIDField is the limit of that name. A client that converts a table must keep the spelling of its cells.
+	EventIDField string `json:"event_id_field,omitempty"`
 }
 
 // KeyIdentity is the reply to GET /v1/identity.

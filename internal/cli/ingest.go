@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/user"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -101,13 +102,15 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
-	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
+	if c.CheckpointDir == "" {
+		c.CheckpointDir = findCheckpointDirectory(user.Current)
+	}
 	display.uploader, err = upload.New(tenantClient, upload.Config{
 		Table: table, Format: eventreader.Format(c.Format), RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
 		Reading: eventreader.Options{RecordsPath: c.Records, DecimalSeparator: c.DecimalSeparator, TimeSettings: timeSettings},
 		Charset: charset, ShutdownTimeout: shutdownTimeout,
 		IsNew: c.New, IsNewIfChanged: c.IfChanged == "new", Resume: c.Resume, AssumeComplete: c.AssumeComplete,
-		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
+		CheckpointDirectory: c.CheckpointDir,
 	})
 	if err != nil {
 		return err
@@ -124,14 +127,15 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	hasUnnamedPipe := false
 	for _, name := range names {
 		input, release, fileErr := c.openInput(name, streams.Input)
-		if fileErr == nil {
+		isOpen := fileErr == nil
+		if isOpen {
 			hasUnnamedPipe, fileErr = hasUnnamedPipe || input.SourceName == "", display.uploader.Upload(ctx, input)
 			release()
 		}
 		if fileErr != nil && err != nil {
 			display.printNotice(err.Error())
 		}
-		if err = cmp.Or(fileErr, err); fileErr != nil && !upload.IsInputError(fileErr) {
+		if err = cmp.Or(fileErr, err); isOpen && fileErr != nil && !upload.IsInputError(fileErr) {
 			break
 		}
 	}
@@ -147,6 +151,9 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	if untimedCount := display.uploader.UntimedEvents.Load(); untimedCount > 0 {
 		display.printNotice(formatCount(untimedCount, "event") + " had no usable time, and got the time of receipt. See --time-field, --time-zone and --date-order.")
+	}
+	if guessedCount := display.uploader.GuessedTimeEvents.Load(); guessedCount > 0 {
+		display.printNotice(formatCount(guessedCount, "event") + " had conflicting or ambiguous times, and got a guessed one. See --time-field and --time-zone.")
 	}
 	if count := display.uploader.UnacknowledgedEvents.Load(); count > 0 {
 		display.printNotice(formatCount(count, "event") + " that had been read got no acknowledgement, and may not be stored.")
@@ -164,6 +171,26 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		display.printNotice(fmt.Sprintf("Stored %s in %.1f s.", formatCount(storedCount, "event"), time.Since(start).Seconds()))
 	}
 	return err
+}
+
+// findCheckpointDirectory returns the default of --checkpoint-dir. It is the same with and without HOME, which cron sets and systemd does not.
+func findCheckpointDirectory(getUser func() (*user.User, error)) string {
+	const subdirectory = "zorvane/ingest"
+	if cacheDirectory, err := os.UserCacheDir(); err == nil {
+		return filepath.Join(cacheDirectory, subdirectory)
+	}
+	temporary := filepath.Join(os.TempDir(), subdirectory)
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	if account, err := getUser(); err == nil && exists(account.HomeDir) {
+		// Earlier releases used the temporary directory, so a job that has checkpoints only there keeps them.
+		if cached := filepath.Join(account.HomeDir, ".cache", subdirectory); exists(cached) || !exists(temporary) && os.MkdirAll(cached, 0o700) == nil {
+			return cached
+		}
+	}
+	return temporary
 }
 
 // measureFiles checks every name before anything is sent. It returns their total size, or 0 if one is a pipe.
@@ -206,7 +233,7 @@ func (c *IngestCommand) openInput(name string, standardInput io.Reader) (input u
 	}
 	input = upload.Input{Label: name, SourceName: c.Source, Stream: file}
 	if info.Mode().IsRegular() {
-		input = upload.Input{Label: name, SourceName: cmp.Or(c.Source, path), Size: info.Size()}
+		input = upload.Input{Label: name, SourceName: cmp.Or(c.Source, path), Size: info.Size(), IsRenamed: filepath.IsAbs(c.Source) && c.Source != path}
 		input.File = io.NewSectionReader(file, 0, cmp.Or(info.Size(), math.MaxInt64)) // Files in /proc have size 0.
 	}
 	return input, func() { _ = file.Close() }, nil

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -44,7 +45,7 @@ func assignTableLimit(limits map[string]any, assignment string) error {
 	path, value, _ := strings.Cut(assignment, "=")
 	name, hasSuffix := strings.CutSuffix(strings.TrimPrefix(path, tableLimitPrefix), tableLimitSuffix)
 	retention, err := parseAge(value)
-	if !hasSuffix || err != nil {
+	if !hasSuffix || err != nil && value != defaultLimitValue {
 		return fmt.Errorf("%q is not tables.NAME.retention=DURATION, such as tables.audit.retention=400d", assignment)
 	}
 	tables, exists := limits[tenant.TablesLimitName].(map[string]any)
@@ -52,8 +53,24 @@ func assignTableLimit(limits map[string]any, assignment string) error {
 		tables = map[string]any{}
 		limits[tenant.TablesLimitName] = tables
 	}
-	tables[name] = map[string]string{"retention": retention.String()}
+	if tables[name] = map[string]string{}; value != defaultLimitValue {
+		tables[name] = map[string]string{"retention": retention.String()}
+	}
 	return nil
+}
+
+// resolveDefaultRetentions gives the tenant's retention to each table that limits resets and that has its own. The server would keep that.
+func resolveDefaultRetentions(limits map[string]any, current *tenant.Tenant) {
+	retention := current.Limits.Retention.String()
+	if changed, isChanged := limits["retention"]; isChanged {
+		retention, _ = changed.(string)
+	}
+	tables, _ := limits[tenant.TablesLimitName].(map[string]any)
+	for table := range current.Limits.Tables {
+		if changes, isChanged := tables[table.String()].(map[string]string); isChanged && len(changes) == 0 {
+			changes["retention"] = cmp.Or(retention, tenant.DefaultRetention.String())
+		}
+	}
 }
 
 // describeLoweredRetentions returns what an update to the limits next removes, or "". setsRetention is false if it omits the tenant's retention.
@@ -63,7 +80,7 @@ func describeLoweredRetentions(current *tenant.Tenant, next tenant.Limits, setsR
 		consequences = append(consequences, fmt.Sprintf("lowers the retention from %v to %v, which removes all of the tenant's older events", current.Limits.Retention, next.Retention))
 	}
 	for _, table := range current.ListTables() {
-		if limits, isSet := next.Tables[table]; isSet && limits.Retention < current.GetRetentionPolicy(table).Retention {
+		if limits, isSet := next.Tables[table]; isSet && limits.Retention != 0 && limits.Retention < current.GetRetentionPolicy(table).Retention {
 			consequences = append(consequences, fmt.Sprintf("lowers the retention of the table %s from %v to %v, which removes its older events",
 				table, current.GetRetentionPolicy(table).Retention, limits.Retention))
 		}

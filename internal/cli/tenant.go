@@ -74,6 +74,7 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 		if err := assignLimits(limits, c.Limits); err != nil {
 			return err
 		}
+		resolveDefaultRetentions(limits, &current)
 		// Invalid limits are refused before the question.
 		encoded, err := json.Marshal(limits)
 		if err != nil {
@@ -142,9 +143,12 @@ func reportLimits(streams Streams, stored tenant.Tenant, err error) error {
 	return writeTable(streams.Output, rows)
 }
 
+// defaultLimitValue resets a limit.
+const defaultLimitValue = "default"
+
 // parseLimit converts text to the type of defaultValue. The server gives a nil limit its default.
 func parseLimit(text string, defaultValue any) (any, error) {
-	if text == "default" {
+	if text == defaultLimitValue {
 		return nil, nil
 	}
 	switch defaultValue := defaultValue.(type) {

@@ -143,6 +143,8 @@ type call struct {
 	timeout time.Duration
 	// readBody, if set, replaces io.ReadAll for the body of a 2xx reply.
 	readBody func(io.Reader) ([]byte, error)
+	// hasOutput, unless nil, is set once readBody has begun to pass on the reply.
+	hasOutput *atomic.Bool
 	// readHeader, if set, receives the header of each 2xx reply.
 	readHeader func(http.Header)
 }
@@ -257,6 +259,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, apiCall call) ([]
 	}
 	if apiCall.readHeader != nil {
 		apiCall.readHeader(reply.Header)
+	}
+	if apiCall.hasOutput != nil {
+		apiCall.hasOutput.Store(true)
 	}
 	if apiCall.readBody != nil {
 		return apiCall.readBody(reply.Body)

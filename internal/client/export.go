@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/api"
 )
@@ -33,7 +34,7 @@ func (c *Client) Export(ctx context.Context, request api.ExportRequest, output i
 		}
 		return nil, err
 	}
-	if err := c.sendJSON(ctx, call{method: http.MethodPost, path: "/v1/export", readBody: readBody}, request, nil); err != nil {
+	if err := c.sendJSON(ctx, call{method: http.MethodPost, path: "/v1/export", readBody: readBody, hasOutput: new(atomic.Bool)}, request, nil); err != nil {
 		return err
 	}
 	return copyErr

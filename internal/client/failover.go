@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	refusalPenalty = time.Second
 	// maxSilenceWithoutAlternative is how long a gateway may send no reply while the one that it is compared with fails calls.
 	maxSilenceWithoutAlternative = 3 * time.Second
+	// maxStreamSilence is the same for a call that cannot move to another gateway, because it has passed on a part of its reply.
+	maxStreamSilence = time.Minute
 )
 
 var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
@@ -112,7 +116,11 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, apiCall call, send
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if apiCall.isRepeatable() {
-		defer context.AfterFunc(responsive, func() { cancel(errUnresponsive) })()
+		defer context.AfterFunc(responsive, func() {
+			if apiCall.hasOutput == nil || !apiCall.hasOutput.Load() || m.waitForLongSilence(ctx, g) {
+				cancel(errUnresponsive)
+			}
+		})()
 	}
 	defer time.AfterFunc(minSilence, func() { m.watchSlowAttempt(ctx, g) }).Stop()
 	body, err := send(ctx)
@@ -127,6 +135,19 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, apiCall call, send
 		m.startCheck(g)
 	}
 	return body, err
+}
+
+// waitForLongSilence returns true once g has sent no reply for maxStreamSilence, and false if ctx ends first.
+func (m *Monitor) waitForLongSilence(ctx context.Context, g *gatewayHealth) bool {
+	for retry.Sleep(ctx, maxSilence) {
+		m.mutex.Lock()
+		isSilent := g.isUnresponsive && time.Since(g.lastReplyTime) > maxStreamSilence
+		m.mutex.Unlock()
+		if isSilent {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Monitor) watchSlowAttempt(ctx context.Context, g *gatewayHealth) {

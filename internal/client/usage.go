@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -26,7 +27,7 @@ func (c *Client) ListUsage(ctx context.Context, path string, parameters url.Valu
 // CopyUsage is ListUsage, but copies the reply to output as it arrives. It does not retry once it has written something.
 func (c *Client) CopyUsage(ctx context.Context, path string, parameters url.Values, output io.Writer) error {
 	var interruption error
-	err := c.sendWithRetries(ctx, call{method: http.MethodGet, path: path + "?" + parameters.Encode(), readBody: func(body io.Reader) ([]byte, error) {
+	err := c.sendWithRetries(ctx, call{method: http.MethodGet, path: path + "?" + parameters.Encode(), hasOutput: new(atomic.Bool), readBody: func(body io.Reader) ([]byte, error) {
 		_, interruption = io.Copy(output, body)
 		return nil, nil
 	}}, nil)

@@ -50,9 +50,9 @@ type Options struct {
 	// RecordsPath is the dotted path of the array of events in each JSON object, or "." for one event per object. If it is empty,
 	// the known envelopes are split.
 	RecordsPath string
-	// DecimalSeparator is that of csv.Options.
-	DecimalSeparator string
-	TimeSettings     eventtime.Settings
+	// DecimalSeparator and EventIDField are those of csv.Options.
+	DecimalSeparator, EventIDField string
+	TimeSettings                   eventtime.Settings
 }
 
 // NewSplitter reads the result of DecodeInput, which text buffers with ReadBufferBytes. format is not FormatAuto.
@@ -62,7 +62,7 @@ func NewSplitter(text *bufio.Reader, format Format, options Options) (Splitter, 
 	case FormatJSON, FormatOTLP:
 		return &objects, nil
 	case FormatCSV:
-		rows, err := csv.NewReader(text, csv.Options{TimeFieldName: options.TimeSettings.FieldName, DecimalSeparator: options.DecimalSeparator})
+		rows, err := csv.NewReader(text, csv.Options{TimeFieldName: options.TimeSettings.FieldName, DecimalSeparator: options.DecimalSeparator, EventIDField: options.EventIDField})
 		return rowSplitter{rows}, err
 	default:
 		objects.isLog = true

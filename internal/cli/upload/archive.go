@@ -64,7 +64,7 @@ func (u *Uploader) openArchive(file *io.SectionReader) archiveWalker {
 		archive, err := zip.NewReader(file, file.Size())
 		if err != nil {
 			return func(func(archiveMember) error) error {
-				return inputError{fmt.Errorf("the input is ZIP archive data that cannot be read: %w", err)}
+				return fmt.Errorf("the input is ZIP archive data that cannot be read: %w", err)
 			}
 		}
 		if !slices.ContainsFunc(archive.File, func(file *zip.File) bool { return file.Name == "[Content_Types].xml" || file.Name == "mimetype" }) {
@@ -111,7 +111,7 @@ func walkTar(compressed io.Reader, visit func(archiveMember) error) error {
 // uploadArchive uploads each text file of an archive as a source of its own. A member that cannot be read
 // fails the upload only after the other members are stored.
 func (u *Uploader) uploadArchive(ctx context.Context, archive Input, walk archiveWalker) error {
-	var firstFailure error
+	var firstFailure, sendErr error
 	failureCount, nameCounts := 0, map[string]int{}
 	err := walk(func(member archiveMember) error {
 		if member.isHardLink || !member.info.Mode().IsRegular() {
@@ -120,9 +120,14 @@ func (u *Uploader) uploadArchive(ctx context.Context, archive Input, walk archiv
 			}
 			return nil
 		}
+		noteFailure := func(err error) {
+			u.config.Warn(fmt.Sprintf("%s: %s is not read to its end: %v", archive.Label, member.name, err))
+			firstFailure, failureCount = cmp.Or(firstFailure, fmt.Errorf("%s: %w", member.name, err)), failureCount+1
+		}
 		contents, err := member.open()
 		if err != nil {
-			return fmt.Errorf("%s: %w", member.name, err)
+			noteFailure(err)
+			return nil
 		}
 		defer contents.Close()
 		buffered := bufio.NewReader(contents)
@@ -140,15 +145,19 @@ func (u *Uploader) uploadArchive(ctx context.Context, archive Input, walk archiv
 		if binary, isBinary := errors.AsType[eventreader.BinaryInputError](err); isBinary {
 			u.config.Warn(fmt.Sprintf("%s: %s is skipped: %v", archive.Label, member.name, binary))
 		} else if IsInputError(err) {
-			u.config.Warn(fmt.Sprintf("%s: %s is not read to its end: %v", archive.Label, member.name, err))
-			firstFailure, failureCount = cmp.Or(firstFailure, fmt.Errorf("%s: %w", member.name, err)), failureCount+1
+			noteFailure(err)
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", member.name, err)
+			sendErr = fmt.Errorf("%s: %w", member.name, err)
 		}
-		return nil
+		return sendErr
 	})
-	if err == nil && failureCount > 0 {
+	switch {
+	case sendErr != nil:
+		return sendErr
+	case err != nil:
+		return inputError{err}
+	case failureCount > 0:
 		return inputError{fmt.Errorf("%d of the archive's members could not be read, first %w", failureCount, firstFailure)}
 	}
-	return err
+	return nil
 }

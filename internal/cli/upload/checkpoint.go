@@ -36,6 +36,7 @@ type checkpointRecord struct {
 	Version      int           `json:"version,omitempty"`
 	Source       string        `json:"source,omitempty"`
 	Sent         *prefix       `json:"sent,omitempty"`
+	Previous     *prefix       `json:"previous,omitempty"`
 	FirstSize    int64         `json:"first_size,omitempty"`
 	Request      *savedRequest `json:"request,omitempty"`
 	Acknowledged string        `json:"acknowledged,omitempty"`
@@ -54,9 +55,12 @@ type checkpoint struct {
 	// firstSize is the Input.Size of the first run.
 	firstSize int64
 
-	mutex          sync.Mutex
-	sent           prefix
-	unacknowledged []*savedRequest
+	mutex sync.Mutex
+	sent  prefix
+	// previous is what was sent of the source that the current one has replaced. If continuesPrevious, the two are swapped in memory.
+	previous          prefix
+	continuesPrevious bool
+	unacknowledged    []*savedRequest
 	// file is nil before the first record of this run, and after a failed write.
 	file          *os.File
 	appendedBytes int
@@ -159,6 +163,9 @@ func (c *checkpoint) applyRecord(record checkpointRecord) {
 	if record.Sent != nil {
 		c.sent, c.firstSize = *record.Sent, record.FirstSize
 	}
+	if record.Previous != nil {
+		c.previous = *record.Previous
+	}
 	if record.Request != nil {
 		c.unacknowledged = append(c.unacknowledged, record.Request)
 	}
@@ -168,10 +175,26 @@ func (c *checkpoint) applyRecord(record checkpointRecord) {
 // isEmpty reports whether no run has sent any of the source. REQUIRES: sendChunks has no chunk yet.
 func (c *checkpoint) isEmpty() bool { return c.sent.Length == 0 && c.legacy == nil }
 
-// startNewSource forgets the text that was sent. Its unacknowledged requests stay, since their events may exist nowhere else.
+// selectPreviousSource makes sent that of the previous source for the rest of the run.
+func (c *checkpoint) selectPreviousSource() {
+	c.sent, c.previous, c.continuesPrevious = c.previous, c.sent, true
+}
+
+// toStoredForm undoes the swap of selectPreviousSource, and omits an empty previous source.
+func (c *checkpoint) toStoredForm(record checkpointRecord) checkpointRecord {
+	if c.continuesPrevious && record.Sent != nil {
+		record.Sent, record.Previous = &c.previous, record.Sent
+	} else if record.Previous != nil && record.Previous.Length == 0 {
+		record.Previous = nil
+	}
+	return record
+}
+
+// startNewSource makes the source the previous one, whose end a rotated file may still have. Its unacknowledged requests stay, since
+// their events may exist nowhere else.
 func (c *checkpoint) startNewSource() error {
 	c.legacy = nil
-	return c.addRecord(checkpointRecord{Sent: &prefix{}})
+	return c.addRecord(checkpointRecord{Sent: &prefix{}, Previous: new(cmp.Or(c.sent, c.previous))})
 }
 
 // addRecord returns once record is durable, unless it is an acknowledgement.
@@ -184,7 +207,7 @@ func (c *checkpoint) addRecord(record checkpointRecord) error {
 	if record.Sent != nil {
 		record.FirstSize = c.firstSize
 	}
-	line, err := json.Marshal(record)
+	line, err := json.Marshal(c.toStoredForm(record))
 	if c.applyRecord(record); err == nil && (c.file == nil || c.appendedBytes > maxAppendedBytes) {
 		err = c.rewriteFile()
 	} else if err == nil {
@@ -213,7 +236,7 @@ func (c *checkpoint) rewriteFile() error {
 		return err
 	}
 	encoder := json.NewEncoder(temporary)
-	err = encoder.Encode(checkpointRecord{Version: checkpointVersion, Source: c.sourceName, Sent: &c.sent, FirstSize: c.firstSize})
+	err = encoder.Encode(c.toStoredForm(checkpointRecord{Version: checkpointVersion, Source: c.sourceName, Sent: &c.sent, Previous: &c.previous, FirstSize: c.firstSize}))
 	for _, request := range c.unacknowledged {
 		err = cmp.Or(err, encoder.Encode(checkpointRecord{Request: request}))
 	}

@@ -63,8 +63,8 @@ func (c *chunk) isFull() bool { return len(c.events) >= maxChunkEvents || len(c.
 // bodySummary is what the server will find in a body.
 type bodySummary struct {
 	// times has the time of each event, in ascending order.
-	times        []int64
-	untimedCount int
+	times                      []int64
+	untimedCount, guessedCount int
 	// lastTime is the time of the last event.
 	lastTime eventtime.LineClock
 }
@@ -75,9 +75,9 @@ func summarizeBody(body []byte, decode protocol.DecodeFunc, options protocol.Opt
 		return bodySummary{}, err
 	}
 	defer result.Release()
-	summary := bodySummary{times: slices.Clone(result.Batch.Times), untimedCount: result.UntimedRows.CountRows()}
+	summary := bodySummary{times: slices.Clone(result.Batch.Times), untimedCount: result.UntimedRows.CountRows(), guessedCount: result.GuessedTimeRows.CountRows()}
 	if lastRow := len(summary.times) - 1; lastRow >= 0 {
-		summary.lastTime = eventtime.LineClock{UnixNanos: summary.times[lastRow], HasTime: !result.UntimedRows.Contains(lastRow)}
+		summary.lastTime = eventtime.LineClock{UnixNanos: summary.times[lastRow], HasTime: !result.UntimedRows.Contains(lastRow), IsGuessed: result.GuessedTimeRows.Contains(lastRow)}
 	}
 	slices.Sort(summary.times)
 	return summary, nil
@@ -180,6 +180,7 @@ func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc, par
 			if err == nil {
 				built.Body, b.clock = append(append(built.Body, data...), '\n'), summary.lastTime
 				built.times, built.untimedCount = append(built.times, summary.times...), built.untimedCount+summary.untimedCount
+				built.guessedCount += summary.guessedCount
 				continue
 			}
 			_, cause, _ = strings.Cut(err.Error(), ": ") // The location is relative to the event.
@@ -187,7 +188,9 @@ func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc, par
 		b.textLines.addLines(1+bytes.Count(data, []byte("\n")), next.line, cause)
 		b.clock.ReadLine(parser, getFirstLine(data))
 		if built.Body = b.appendMessage(built.Body, data); b.clock.HasTime {
-			built.times = append(built.times, b.clock.UnixNanos)
+			if built.times = append(built.times, b.clock.UnixNanos); b.clock.IsGuessed {
+				built.guessedCount++
+			}
 		} else {
 			built.times, built.untimedCount = append(built.times, b.options.ReceiptTime.UnixNano()), built.untimedCount+1
 		}

@@ -31,15 +31,16 @@ type fakeGateway struct {
 	t      *testing.T
 	config Config
 	client *client.Client
+	url    string
 
 	mutex    sync.Mutex
 	isStored map[string]bool
 	// bodies and paths have the stored requests, and firstAttempts the header of each attempt.
 	bodies, paths, firstAttempts []string
 	// getStatus returns the status of the reply to a request. It is stored if that is 200, or 503, which stands for a lost reply.
-	getStatus              func() int
-	warnings               []string
-	tenantUID, acceptedUID string
+	getStatus                            func() int
+	warnings                             []string
+	tenantUID, acceptedUID, eventIDField string
 	// replyHeader is added to the reply to each ingest request.
 	replyHeader http.Header
 }
@@ -59,7 +60,7 @@ func startFakeGateway(t *testing.T) *fakeGateway {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if r.URL.Path == "/v1/identity" {
-			_ = json.NewEncoder(w).Encode(api.Identity{ID: "acme", UID: g.tenantUID, AcceptedUID: g.acceptedUID})
+			_ = json.NewEncoder(w).Encode(api.Identity{ID: "acme", UID: g.tenantUID, AcceptedUID: g.acceptedUID, EventIDField: g.eventIDField})
 			return
 		}
 		status, id := g.getStatus(), r.URL.String()+r.Header.Get(api.IdempotencyKeyHeader)+string(body)
@@ -72,6 +73,7 @@ func startFakeGateway(t *testing.T) *fakeGateway {
 		_, _ = io.WriteString(w, "{}")
 	}))
 	t.Cleanup(server.Close)
+	g.url = server.URL
 	g.client = client.New(client.Config{URLs: []string{server.URL}, MaxAttempts: 1})
 	return g
 }

@@ -31,20 +31,22 @@ type prefix struct {
 // prefixReader fails with errChanged unless its input starts with sent, and returns no later byte before that is known. It keeps
 // the later bytes until hashTo, because its caller reads ahead.
 type prefixReader struct {
-	input       io.Reader
-	sent        prefix
-	hash        hash.Hash
-	hashedBytes int64
-	lineCount   int64
-	lineDigests string
-	unhashed    bytes.Buffer
-	err         error
+	input io.Reader
+	sent  prefix
+	hash  hash.Hash
+	// convertedHash is that of the first line with LF for each CR. A run that saw it without its LF took the CRs for line ends.
+	convertedHash hash.Hash
+	hashedBytes   int64
+	lineCount     int64
+	lineDigests   string
+	unhashed      bytes.Buffer
+	err           error
 	// isPipe selects errShortInput for an input that may be a part of sent. A short file, in contrast, has been rotated.
 	isPipe bool
 }
 
 func newPrefixReader(input io.Reader, sent prefix) *prefixReader {
-	return &prefixReader{input: input, sent: sent, hash: sha256.New()}
+	return &prefixReader{input: input, sent: sent, hash: sha256.New(), convertedHash: sha256.New()}
 }
 
 func (r *prefixReader) isVerified() bool { return r.hashedBytes >= r.sent.Length && r.err == nil }
@@ -59,11 +61,15 @@ func (r *prefixReader) Read(output []byte) (count int, err error) {
 	}
 	count, err = r.input.Read(output[:min(int64(len(output)), r.sent.Length-r.hashedBytes)])
 	r.hashText(output[:count])
+	if r.lineCount == 0 {
+		r.convertedHash.Write(bytes.ReplaceAll(output[:count], []byte("\r"), []byte("\n")))
+	}
 	switch isShort := r.hashedBytes < r.sent.Length && errors.Is(err, io.EOF); {
 	case isShort && r.isPipe && strings.HasPrefix(r.sent.LineDigests, r.lineDigests):
 		r.err = fmt.Errorf("%w (%d bytes were sent, and it has %d)", errShortInput, r.sent.Length, r.hashedBytes)
 		return 0, r.err
-	case isShort, r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes).SHA256 != r.sent.SHA256:
+	case isShort, r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes).SHA256 != r.sent.SHA256 &&
+		(r.lineCount > 0 || hex.EncodeToString(r.convertedHash.Sum(nil)) != r.sent.SHA256):
 		r.err = fmt.Errorf("%w (%d bytes were sent)", errChanged, r.sent.Length)
 		return 0, r.err
 	case r.hashedBytes < r.sent.Length:

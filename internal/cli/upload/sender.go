@@ -111,7 +111,8 @@ func (r *run) sendInOrder(turn *sendTurn, built request) {
 	}
 	r.StoredEvents.Add(int64(storedCount))
 	r.DroppedEvents.Add(int64(reply.Dropped))
-	r.UntimedEvents.Add(int64(built.untimedCount))
+	r.UntimedEvents.Add(int64(max(built.untimedCount, reply.Untimed))) // A cluster of an earlier version reads fewer times.
+	r.GuessedTimeEvents.Add(int64(min(built.guessedCount, storedCount)))
 	r.UnacknowledgedEvents.Add(-int64(len(built.times)))
 }
 
@@ -122,7 +123,7 @@ func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) (reply 
 	if err != nil {
 		return reply, err
 	}
-	err = retryRequest(r.ctx, r.client, r.config.RetryTimeout, func() (err error) {
+	err = r.retryRequest(r.ctx, func() (err error) {
 		reply, err = r.client.Ingest(r.ctx, client.IngestRequest{
 			Table: table, Body: request.Body, ContentType: request.ContentType, ContentEncoding: "zstd", Parameters: request.Parameters,
 			IdempotencyKey: request.Key, IsOTLP: request.IsOTLP, OTLPTable: request.OTLPTable, FirstAttempt: firstAttempt,
@@ -136,14 +137,14 @@ func (r *run) sendRequest(request *savedRequest, firstAttempt time.Time) (reply 
 	return reply, r.checkpoint.addRecord(checkpointRecord{Acknowledged: request.Key})
 }
 
-// retryRequest outlasts any throttle, and other failures for timeout. A server that never replied probably has a wrong URL, so it
-// gets only the client's own retries.
-func retryRequest(ctx context.Context, c *client.Client, timeout time.Duration, sendRequest func() error) error {
+// retryRequest outlasts any throttle, and other failures for Config.RetryTimeout. If no server has ever replied to this command
+// with this checkpoint directory, the URL is probably wrong, so it gets only the client's own retries.
+func (u *Uploader) retryRequest(ctx context.Context, sendRequest func() error) error {
 	for failingSince := time.Now(); ; {
 		err := sendRequest()
 		if client.GetStatus(err) == http.StatusTooManyRequests {
 			failingSince = time.Now()
-		} else if err == nil || !client.IsRetryable(err) || !c.HasReceivedReply() || time.Since(failingSince) > timeout {
+		} else if err == nil || !client.IsRetryable(err) || !u.client.HasReceivedReply() && !u.hasSeenTenant() || time.Since(failingSince) > u.config.RetryTimeout {
 			return err
 		}
 		if !retry.Sleep(ctx, time.Second) {

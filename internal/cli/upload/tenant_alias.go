@@ -35,3 +35,9 @@ func (u *Uploader) resolveTenantName() string {
 	}
 	return name
 }
+
+// hasSeenTenant reports whether an earlier run with this checkpoint directory has reached a cluster.
+func (u *Uploader) hasSeenTenant() bool {
+	_, err := os.Stat(filepath.Join(u.config.CheckpointDirectory, aliasDirectory))
+	return err == nil
+}

@@ -53,6 +53,8 @@ type Input struct {
 	Label string
 	// SourceName selects the checkpoint. An input without one is always new.
 	SourceName string
+	// IsRenamed reports that SourceName is the path that the file had before a rotation.
+	IsRenamed bool
 	// File is set for a regular file, and Stream otherwise.
 	File   *io.SectionReader
 	Stream io.Reader
@@ -68,8 +70,8 @@ type Uploader struct {
 	StoredEvents, SkippedEvents, ReadBytes atomic.Int64
 	// DroppedEvents counts the acknowledged events that a rule has dropped. They are not among the StoredEvents.
 	DroppedEvents atomic.Int64
-	// UntimedEvents counts the StoredEvents that have the time of receipt.
-	UntimedEvents atomic.Int64
+	// UntimedEvents counts the StoredEvents that have the time of receipt, and GuessedTimeEvents those whose time is uncertain.
+	UntimedEvents, GuessedTimeEvents atomic.Int64
 	// UnacknowledgedEvents counts the events that were read and have no acknowledgement.
 	UnacknowledgedEvents atomic.Int64
 
@@ -107,7 +109,7 @@ func IsInputError(err error) bool {
 // Upload returns once every event of input is stored.
 func (u *Uploader) Upload(ctx context.Context, input Input) (err error) {
 	if u.identity.UID == "" {
-		err = retryRequest(ctx, u.client, u.config.RetryTimeout, func() (err error) {
+		err = u.retryRequest(ctx, func() (err error) {
 			u.identity, err = u.client.GetIdentity(ctx)
 			return err
 		})
@@ -115,6 +117,7 @@ func (u *Uploader) Upload(ctx context.Context, input Input) (err error) {
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	u.config.Reading.EventIDField = u.identity.EventIDField
 	if walk := u.openArchive(input.File); walk != nil {
 		err = u.uploadArchive(ctx, input, walk)
 	} else {
@@ -124,6 +127,19 @@ func (u *Uploader) Upload(ctx context.Context, input Input) (err error) {
 		return fmt.Errorf("%s: %w", input.Label, err)
 	}
 	return nil
+}
+
+// startsWithPrevious reports whether the file of input is the source that a new one has replaced in saved, and is not that new one.
+func (u *Uploader) startsWithPrevious(input Input, saved *checkpoint) bool {
+	startsWith := func(sent prefix) bool {
+		text, release, err := eventreader.DecodeInput(io.NewSectionReader(input.File, 0, input.File.Size()), u.config.Charset)
+		if err != nil {
+			return false // The upload meets the same error, and reports it.
+		}
+		defer release()
+		return sent.Length > 0 && newPrefixReader(text, sent).verifyPrefix() == nil
+	}
+	return saved.previous.Length > 0 && !startsWith(saved.sent) && startsWith(saved.previous)
 }
 
 func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
@@ -136,6 +152,9 @@ func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
 		if err := saved.startNewSource(); err != nil {
 			return err
 		}
+	}
+	if input.IsRenamed && !u.config.IsNew && !u.config.IsNewIfChanged && u.startsWithPrevious(input, saved) {
+		saved.selectPreviousSource()
 	}
 	r := u.newRun(ctx, input, saved)
 	if u.config.IsNewIfChanged && input.File == nil && !saved.isEmpty() {

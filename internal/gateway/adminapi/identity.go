@@ -13,7 +13,7 @@ import (
 // repeats between clusters, so the UID also depends on the cluster secret and the tenant's nonce.
 func (a *API) ServeIdentity(w http.ResponseWriter, _ *http.Request, caller auth.Caller) error {
 	uids := a.node.Credentials.DeriveKeys(fmt.Sprintf("tenant uid %s %d%s", caller.ID, caller.Incarnation, caller.Nonce))
-	identity := api.Identity{ID: caller.ID, UID: fmt.Sprintf("%.16x", uids[0])}
+	identity := api.Identity{ID: caller.ID, UID: fmt.Sprintf("%.16x", uids[0]), EventIDField: caller.Limits.EventIDField}
 	if len(uids) > 1 {
 		identity.AcceptedUID = fmt.Sprintf("%.16x", uids[1])
 	}
