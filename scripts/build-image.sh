@@ -19,10 +19,16 @@ add_blob() {
   mv "$layout_directory/blob" "$layout_directory/blobs/sha256/$digest"
 }
 
-layer=$(create_archive "$root_directory" | gzip --no-name | add_blob layer.v1.tar+gzip)
+# The layer also has /tmp, which a backup and a restore need.
+mkdir "$layout_directory/tmp"
+create_archive "$root_directory" >"$layout_directory/layer.tar"
+tar --append --file "$layout_directory/layer.tar" --directory "$layout_directory" --owner=0 --group=0 --numeric-owner --mode=1777 --mtime=@0 ./tmp
+layer=$(gzip --no-name <"$layout_directory/layer.tar" | add_blob layer.v1.tar+gzip)
+layer_digest=$(get_digest <"$layout_directory/layer.tar")
+rm -r "$layout_directory"/{tmp,layer.tar}
 config=$(
   printf '{"os":"linux","architecture":"%s","config":{"User":"65532:65532","Entrypoint":["/zorvane"],"Env":["PATH=/"]},"rootfs":{"type":"layers","diff_ids":["sha256:%s"]}}' \
-    "$architecture" "$(create_archive "$root_directory" | get_digest)" | add_blob config.v1+json
+    "$architecture" "$layer_digest" | add_blob config.v1+json
 )
 manifest=$(
   printf '{"schemaVersion":2,"mediaType":"application/vnd.oci.image.manifest.v1+json","config":{%s},"layers":[{%s}]}' "$config" "$layer" | add_blob manifest.v1+json

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/gateway/directhttp"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 )
 
@@ -22,6 +23,8 @@ const connectionCloseTime = time.Second
 type drainState struct {
 	// stoppingSince and markedSince are uptimes, or 0.
 	stoppingSince, markedSince atomic.Int64
+	// callCount counts the running requests other than ingest that began before the drain had lasted for Config.DrainDelay.
+	callCount atomic.Int64
 }
 
 // setMarked records whether the metastore has this gateway's drain mark.
@@ -47,6 +50,9 @@ func (d *drainState) hasLasted(duration time.Duration) bool {
 func (s *Server) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if s.drain.hasLasted(s.config.DrainDelay) {
 		w.Header().Set("Connection", "close") // On HTTP/2, net/http sends GOAWAY instead.
+	} else if !ingestapi.IsIngestPath(r.URL.Path) {
+		s.drain.callCount.Add(1)
+		defer s.drain.callCount.Add(-1)
 	}
 	if s.refuseAdminRequest(w, r) {
 		return
@@ -62,6 +68,10 @@ func (s *Server) shutDown(ctx context.Context, apiServer *directhttp.Server) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.DrainTimeout)
 	defer cancel()
+	// The listener stays open for them, because a load balancer aborts its calls to a gateway whose health check gets no reply.
+	for s.config.DrainDelay > 0 && s.drain.callCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(readinessInterval)
+	}
 	if apiServer.Shutdown(ctx) != nil {
 		return apiServer.Close()
 	}

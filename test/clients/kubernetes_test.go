@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/apimachinery/pkg/util/yaml"
 	"k8s.io/client-go/kubernetes/scheme"
@@ -114,4 +115,16 @@ func TestChartKeepsEventsThroughARollingUpdate(t *testing.T) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		assert.Equal(collect, "n\n4\n", k.runClient(nil, "query", "--key", key, "--format", "csv", "SELECT count(*) AS n FROM logs"))
 	}, podTimeout, podPollInterval)
+}
+
+func TestChartPacesUpdatesAndHasATemporaryDirectory(t *testing.T) {
+	skipWithoutPrograms(t, "helm")
+	const dnsCacheSeconds = 30
+	for _, set := range renderChart(t, "bootstrap=false") {
+		assert.Greater(t, set.Spec.MinReadySeconds, int32(dnsCacheSeconds), set.Name)
+		hasQuorum := set.Name == "zorvane-queue" || set.Name == "zorvane-metastore"
+		assert.Equal(t, hasQuorum, set.Spec.UpdateStrategy.Type == appsv1.OnDeleteStatefulSetStrategyType, set.Name)
+		container := set.Spec.Template.Spec.Containers[0]
+		assert.Contains(t, container.Env, corev1.EnvVar{Name: "TMPDIR", Value: container.VolumeMounts[0].MountPath}, set.Name)
+	}
 }

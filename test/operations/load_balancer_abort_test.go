@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,13 +22,18 @@ func skipWithoutHAProxy(t *testing.T) {
 	}
 }
 
-// startProxiedHandler returns the URL of deploy/haproxy.cfg in front of gateways that serve every POST and listing with handler.
-func startProxiedHandler(t *testing.T, handler http.HandlerFunc) string {
+// startProxiedHandler returns the URL of deploy/haproxy.cfg in front of gateways that serve every request but /readyz with handler.
+func startProxiedHandler(t *testing.T, handler http.HandlerFunc) (url string, setHealthCheck func(http.HandlerFunc)) {
 	skipWithoutHAProxy(t)
 	d := newDeployment(t)
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	mux.HandleFunc("/readyz", func(http.ResponseWriter, *http.Request) {})
+	var healthCheck atomic.Pointer[http.HandlerFunc]
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, r *http.Request) {
+		if check := healthCheck.Load(); check != nil {
+			(*check)(w, r)
+		}
+	})
 	for _, name := range []string{"gateway-0/api", "gateway-1/api"} {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", d.getAddress(name))
 		require.NoError(t, err)
@@ -36,7 +42,7 @@ func startProxiedHandler(t *testing.T, handler http.HandlerFunc) string {
 		t.Cleanup(func() { _ = server.Close() })
 	}
 	d.startHAProxy()
-	return d.getURL("haproxy/http")
+	return d.getURL("haproxy/http"), func(check http.HandlerFunc) { healthCheck.Store(&check) }
 }
 
 func newTransport(offersHTTP1, offersHTTP2 bool) *http.Transport {
@@ -49,7 +55,7 @@ func newTransport(offersHTTP1, offersHTTP2 bool) *http.Transport {
 func TestTruncatedExportFailsForEveryClientOfHAProxy(t *testing.T) {
 	t.Parallel()
 	headerReceived := make(chan struct{}, 1)
-	url := startProxiedHandler(t, func(w http.ResponseWriter, _ *http.Request) {
+	url, _ := startProxiedHandler(t, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "{}\n")
 		_ = http.NewResponseController(w).Flush()
 		<-headerReceived
@@ -78,7 +84,7 @@ func TestClosedConnectionCancelsARequestThroughHAProxy(t *testing.T) {
 	ctx, closeConnection := context.WithCancel(t.Context())
 	defer closeConnection()
 	cancelled := make(chan struct{})
-	url := startProxiedHandler(t, func(_ http.ResponseWriter, r *http.Request) {
+	url, _ := startProxiedHandler(t, func(_ http.ResponseWriter, r *http.Request) {
 		closeConnection()
 		<-r.Context().Done()
 		close(cancelled)
@@ -91,6 +97,45 @@ func TestClosedConnectionCancelsARequestThroughHAProxy(t *testing.T) {
 	case <-cancelled:
 	case <-time.After(devclustertest.Timeout):
 		require.Fail(t, "the gateway's request was not cancelled")
+	}
+}
+
+func TestHAProxyAbortsTheQueryOfAFrozenGatewayButNotOfADrainingOne(t *testing.T) {
+	t.Parallel()
+	for _, isFrozen := range []bool{true, false} {
+		started, checked := make(chan struct{}), make(chan struct{})
+		url, setHealthCheck := startProxiedHandler(t, func(_ http.ResponseWriter, r *http.Request) {
+			close(started)
+			for range 30 { // The seven checks take several rounds for this.
+				select {
+				case <-checked:
+				case <-r.Context().Done():
+				}
+			}
+		})
+		go func() {
+			<-started
+			setHealthCheck(func(w http.ResponseWriter, r *http.Request) {
+				if isFrozen {
+					<-r.Context().Done()
+				} else {
+					select {
+					case checked <- struct{}{}:
+					default:
+					}
+				}
+				w.WriteHeader(http.StatusServiceUnavailable)
+			})
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), devclustertest.Timeout)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/query", nil)
+		require.NoError(t, err)
+		response, err := newTransport(true, false).RoundTrip(request)
+		require.NoError(t, ctx.Err(), "the query got no reply")
+		require.Equal(t, isFrozen, err != nil || response.StatusCode != http.StatusOK, "the query returned %v", err)
+		if cancel(); err == nil {
+			require.NoError(t, response.Body.Close())
+		}
 	}
 }
 

@@ -131,15 +131,22 @@ func (s *http2Stream) runHandler(handler http.Handler, r *http.Request) {
 }
 
 // discardRemainingBody gives the client resetDelay to read the complete reply and to end its stream. curl reports a protocol error
-// in place of a reply that arrives together with a reset. REQUIRES: the connection's mutex is held.
+// in place of a reply that arrives together with a reset. Java 17 hangs if it is reset while it sends, so each arrival of data renews
+// the delay, up to maxDiscardedBytes and maxDiscardTime.
+// REQUIRES: the connection's mutex is held.
 func (s *http2Stream) discardRemainingBody() {
 	s.isAnswered = true
 	s.cancel()
 	s.body.discardData(errStreamClosed)
 	s.connection.startSending()
-	for deadline := time.Now().Add(resetDelay); !s.isRemoved; {
+	const maxDiscardedBytes, maxDiscardTime = 64 << 20, 2 * time.Minute
+	start, discardedBytes := time.Now(), s.body.discardedBytes
+	for deadline := start.Add(resetDelay); !s.isRemoved; {
 		if waitUntil(&s.body.isReadable, deadline) {
 			return
+		}
+		if s.body.discardedBytes > discardedBytes && s.body.discardedBytes <= maxDiscardedBytes && time.Since(start) < maxDiscardTime {
+			deadline, discardedBytes = time.Now().Add(resetDelay), s.body.discardedBytes
 		}
 	}
 }
@@ -163,8 +170,9 @@ type http2Body struct {
 	missingBytes           int64
 	deadline               time.Time
 	isEnded, needsContinue bool
-	// err is set once data is discarded.
-	err error
+	// err is set once data is discarded, and discardedBytes counts what arrives from then on.
+	err            error
+	discardedBytes int
 }
 
 func (b *http2Body) addData(data []byte, isEnd bool) error {
@@ -178,7 +186,7 @@ func (b *http2Body) addData(data []byte, isEnd bool) error {
 	}
 	if b.isEnded = isEnd; b.err != nil {
 		b.releaseWindows(len(data))
-		data = nil
+		b.discardedBytes, data = b.discardedBytes+len(data), nil
 	}
 	for len(data) > 0 {
 		if b.last == nil {

@@ -22,7 +22,7 @@ app.kubernetes.io/component: {{ last . }}
   {{- $endpoints = append $endpoints (printf "https://%s:2379" $host) }}
   {{- $members = append $members (printf "%s=https://%s:8430" $name $host) }}
 {{- end }}
-{{- $env := dict "ZORVANE_LISTEN" ":8430" "ZORVANE_DATA_DIR" "/data/node" }}
+{{- $env := dict "ZORVANE_LISTEN" ":8430" "ZORVANE_DATA_DIR" "/data/node" "TMPDIR" "/data" }}
 {{- $_ := set $env "ZORVANE_ADVERTISE" (printf "$(ZORVANE_NAME).%s" (include "zorvane.domain" $)) }}
 {{- if eq $role "metastore" }}
   {{- $_ := merge $env (dict "ZORVANE_MEMBERS" (join "," $members) "ZORVANE_CLIENT_LISTEN" ":2379" "ZORVANE_PEER_LISTEN" ":2380") }}

@@ -13,6 +13,12 @@ spec:
   replicas: {{ $settings.replicas }}
   # No member of a quorum becomes ready alone.
   podManagementPolicy: Parallel
+  # A new pod has a new address, and peers may get the old one from the DNS cache for 30 s.
+  minReadySeconds: 35
+  {{- if has $role (list "metastore" "queue") }}
+  # A rolling update would stop a pod although one with a lower number is down, which ends the quorum. docs/operations.md has the steps.
+  updateStrategy: {type: OnDelete}
+  {{- end }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
