@@ -10,15 +10,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
 const (
 	readinessInterval = 100 * time.Millisecond
 	readinessTimeout  = 2 * time.Second
-	// startupTimeout is how long a gateway that can ingest waits for the query path after its start.
+	maxCheckWait      = 500 * time.Millisecond
+	// startupTimeout is how long a gateway waits for both ingest and the query path after its start.
 	startupTimeout = 30 * time.Second
 )
 
@@ -52,8 +57,8 @@ func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, http.StatusOK, map[string]string{"status": "ready"})
 }
 
-// checkReady needs no metastore quorum: ingest and stale queries work without one, so load balancers must keep the gateway.
-func (s *Server) checkReady() error {
+// checkConfiguration makes no call.
+func (s *Server) checkConfiguration() error {
 	if err := s.Views.CheckCaughtUp(); err != nil {
 		return err
 	}
@@ -69,12 +74,83 @@ func (s *Server) checkReady() error {
 	case view.Revision == 0:
 		return errors.New("the gateway has not loaded its configuration from the metadata store")
 	}
+	return nil
+}
+
+// checkReady needs no metastore quorum: ingest and stale queries work without one, so load balancers must keep the gateway.
+func (s *Server) checkReady() error {
+	if err := s.checkConfiguration(); err != nil {
+		return err
+	}
+	if err := s.startup.checkOnce(s.checkIngestAndQueries); err != nil {
+		return err
+	}
+	return s.queueAccess.getResult(s.checkQueueAccess)
+}
+
+func (s *Server) checkIngest() error {
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
 	defer cancel()
 	if err := s.ingestAPI.CheckReady(ctx); err != nil {
 		return fmt.Errorf("ingest is not ready: %w", err)
 	}
-	return s.startup.checkOnce(s.checkQueryPath)
+	return nil
+}
+
+func (s *Server) checkIngestAndQueries() error {
+	if err := s.checkIngest(); err != nil {
+		return err
+	}
+	return s.checkQueryPath()
+}
+
+// checkQueueAccess is checkIngest, unless the outage is the queue's and not this gateway's: it reaches the metastore and the query path,
+// and no other gateway is ready. A load balancer that removed all gateways then would also cut off queries and administration.
+func (s *Server) checkQueueAccess() error {
+	ingestErr := s.checkIngest()
+	if ingestErr == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	checks.Go(s.checkQueryPath)
+	checks.Go(func() error { return s.authenticator.RefreshView(ctx) })
+	for _, peer := range s.Views.GetView().ListNodes(Role) {
+		checks.Go(func() error {
+			if peer.Name != s.node.Name && node.CheckReady(ctx, s.node.RPC, peer.URL) == nil {
+				return ingestErr
+			}
+			return nil
+		})
+	}
+	if checks.Wait() != nil {
+		return ingestErr
+	}
+	return nil
+}
+
+// slowCheck answers within maxCheckWait, which is below the timeout of a load balancer's probe, however long a run takes.
+type slowCheck struct {
+	runs singleflight.Group
+	// lastResult is nil until a run has ended.
+	lastResult atomic.Pointer[error]
+}
+
+// getResult returns the result of a run of check or, if that takes long, that of the run before.
+func (c *slowCheck) getResult(check func() error) error {
+	var timeout <-chan time.Time
+	if c.lastResult.Load() != nil {
+		timeout = time.After(maxCheckWait)
+	}
+	select {
+	case <-c.runs.DoChan("", func() (any, error) {
+		c.lastResult.Store(new(check()))
+		return nil, nil
+	}):
+	case <-timeout:
+	}
+	return *c.lastResult.Load()
 }
 
 // checkNodeName returns an error while another process is known to hold the gateway's name.
@@ -87,10 +163,10 @@ func (s *Server) checkNodeName() error {
 
 // checkNodeReady is the readiness on the internal port, which the status and the alerts read. It includes the query path.
 func (s *Server) checkNodeReady(ctx context.Context) error {
-	if err := s.readiness.Call(ctx); err != nil {
+	if err := s.checkConfiguration(); err != nil {
 		return err
 	}
-	return s.queryReadiness.Call(ctx)
+	return s.nodeReadiness.Call(ctx)
 }
 
 // checkQueryPath returns nil if new events can become visible.

@@ -133,13 +133,14 @@ type Server struct {
 	queryAPI      *queryapi.API
 	evaluator     *alerting.Evaluator
 
-	connections    *connectionTracker
-	pauses         pauseDetector
-	pauseCount     prometheus.Counter
-	readiness      auth.SharedCall
-	queryReadiness auth.SharedCall
-	startup        startupCheck
-	drain          drainState
+	connections   *connectionTracker
+	pauses        pauseDetector
+	pauseCount    prometheus.Counter
+	readiness     auth.SharedCall
+	nodeReadiness auth.SharedCall
+	queueAccess   slowCheck
+	startup       startupCheck
+	drain         drainState
 	// registration is nil until Serve starts.
 	registration atomic.Pointer[metastore.Registration]
 }
@@ -164,7 +165,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s.connections = newConnectionTracker(cmp.Or(int(config.MaxConnections), getDefaultConnectionLimit()), s.pauses.isStale, n.Metrics)
 	s.pauses.closeConnections = s.connections.closeConnections
 	s.readiness = auth.SharedCall{Run: s.checkReady, MinInterval: readinessInterval}
-	s.queryReadiness = auth.SharedCall{Run: s.checkQueryPath, MinInterval: readinessInterval}
+	s.nodeReadiness = auth.SharedCall{Run: s.checkIngestAndQueries, MinInterval: readinessInterval}
 	s.pauses.heartbeatAt.Store(int64(clock.GetUptime()))
 	s.ingestAPI = ingestapi.New(n, config.Ingest, s.mux, ingestapi.Dependencies{
 		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale, MaxConnections: s.connections.limit,
