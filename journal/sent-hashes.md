@@ -7,6 +7,7 @@ gave requests with event IDs a random ID.
 
 So the first step was a randomized model, `TestRandomRetriesLoseNoNewEventAndReviveNoDeletedOne`. It sends seven kinds of events through the real ingest API to real writers, among changes of rules, deletions, deferrals, expiries,
 losses of claims and a lowered retention. A missing new event always fails it. Before the fixes, 14 of 16 seeds of 60 steps failed: 7 with a missing event, and 7 with a duplicate or a revival.
+After them, 3 of 150 seeds still lost an event: I had left the new column out of untimed rows, and after a loss of claims such a row matched an event that was sent in its redacted form.
 
 ## The hash of a redacted row
 
@@ -20,6 +21,8 @@ losses of claims and a lowered retention. A missing new event always fails it. B
 
 Encryption gives both directions. A writer decrypts the record's value to ask for an erased row that was not redacted, and encrypts the hash of an unredacted retry to ask for one that was. A compactor copies the encrypted values, and needs no key.
 The row's time is a tweak, so equal redacted values cannot be linked. Each controller wraps the key with each of its secrets, and every step of a rotation restarts the controller.
+
+A gateway spends 240 to 275 ns more on each event of a request in which a rule changes every event, in three runs. Each changed row adds about 18 bytes to its record, and 8 to its file.
 
 Rows that were redacted before the raise have no such hash. Their fingerprints must keep matching, but the old comparison is what loses events. It therefore applies only to tenants that are older than the raise, and to events that are timed before it.
 

@@ -93,6 +93,16 @@ func TestNewEventIsStoredIfOnlyItsRedactedFormEqualsADeletedOne(t *testing.T) {
 	}, kindKeyless, kindTimedID, kindLokiLine, kindLokiLineWithUID)
 }
 
+func TestNewEventIsStoredAfterALossOfClaimsIfItEqualsARedactedRow(t *testing.T) {
+	runForKinds(t, func(g *testGateway, f requestFactory) {
+		g.putRules(redactAddresses)
+		g.commitRequest(f.newRequest("ann@example.com", 1))
+		g.c.loseClaims()
+		g.commitRequest(f.newRequest("[redacted]", 1))
+		g.c.requireGroups(1, 1)
+	}, kindTimedID, kindUntimedID, kindLokiLineWithUID)
+}
+
 func TestRegroupedRetryRevivesNoDeletedEventUnderAnyRules(t *testing.T) {
 	runForKinds(t, func(g *testGateway, f requestFactory) {
 		var expected []int

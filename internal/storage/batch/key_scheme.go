@@ -15,7 +15,8 @@ const (
 	KeySchemeName = hiddenNamePrefix + "k"
 	// KeyTimeName is the [KeyTime] of a row that has one.
 	KeyTimeName = hiddenNamePrefix + "t"
-	// SentHashName is present in each timed row that a rule has changed. Its value is 64 bits of the encrypted field hash of the event as it was sent.
+	// SentHashName is present in each row that a rule has changed, unless nothing identifies its event. Its value is 64 bits of the encrypted
+	// field hash of the event as it was sent.
 	SentHashName = hiddenNamePrefix + "h"
 	// KeyColumnCount is the number of key columns.
 	KeyColumnCount = 3

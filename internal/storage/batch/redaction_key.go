@@ -146,13 +146,11 @@ func (r *Record) hashSentRows() (hashes []xxh3.Uint128, changedRows RowSet) {
 	return hashes, changedRows
 }
 
-// buildSentHashColumn returns the column [SentHashName]. A row without a time of its own has no value, since no retry has its _time.
+// buildSentHashColumn returns the column [SentHashName]. It may be empty.
 func (r *Record) buildSentHashColumn() Column {
 	column := Column{Name: SentHashName, Kind: KindInt}
 	for _, sent := range r.readSentHashes() {
-		if r.Batch.Times[sent.row] != r.ReceiptTime {
-			column.Rows, column.Ints = append(column.Rows, uint32(sent.row)), append(column.Ints, int64(sent.encrypted.Lo))
-		}
+		column.Rows, column.Ints = append(column.Rows, uint32(sent.row)), append(column.Ints, int64(sent.encrypted.Lo))
 	}
 	return column
 }

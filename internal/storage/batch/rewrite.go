@@ -54,7 +54,7 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 	if memberCipher.hasKey() {
 		var hashes []byte
 		for row, hash := range r.iterateChangedRows(edited, wholeEventScheme) {
-			if !dropped.Contains(row) {
+			if !dropped.Contains(row) && (r.EventIDField != "" || r.Batch.Times[row] != r.ReceiptTime) { // Nothing identifies any other event.
 				hashes = appendSentHash(hashes, sentHash{newRows[row], memberCipher.encryptHash(hash, r.Batch.Times[row])})
 			}
 		}
