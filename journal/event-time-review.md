@@ -30,7 +30,8 @@ a date and a time of day in several columns, a zone in its own field, a timestam
 Event keys contain the time, and a request has an ID only if a time has a fraction. So the review starts at cluster version 4, and a fraction in the old reading still identifies the request.
 Keeping the old time in the keys forever was rejected: two rows with one ID and one date would stay equal, and one would be dropped.
 
-What remains: an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and its retry follows it and is not the same identified request.
+What remains: an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and a regrouped retry follows it. `TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected` shows that.
+Any switch has such an instant, unless an event claims two keys, which the claim log does not allow.
 
 ## Cost
 

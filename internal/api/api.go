@@ -33,6 +33,8 @@ type IngestResponse struct {
 	Dropped int `json:"dropped,omitempty"`
 	// Untimed counts the accepted events that had no usable time, and have the time of receipt.
 	Untimed int `json:"untimed,omitempty"`
+	// TimeGuessed counts the other accepted events whose fields or words disagree about their time, or give it several readings.
+	TimeGuessed int `json:"time_guessed,omitempty"`
 	// Idempotent is false if a retry of the request would be stored again, and nil otherwise.
 	Idempotent *bool `json:"idempotent,omitempty"`
 }

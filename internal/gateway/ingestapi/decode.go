@@ -128,6 +128,7 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 	return a.encodeRecord(request, decoded, protocol.Options{
 		Table: request.format.table, ReceiptTime: clock.Now(), Yield: request.yield,
 		MaxBatchBytes: maxBatchBytes, IsLastAttempt: maxBatchBytes > batch.MaxTypicalBytes,
+		SkipsTimeReview: request.clusterVersion < release.ClusterVersion4, EventIDField: request.owner.Limits.EventIDField,
 	})
 }
 
@@ -148,14 +149,15 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
 	header, eventKeyCount, level := a.selectEventKeys(request, result, eventIDCount)
 	request.ingestOutcome = ingestOutcome{
-		bulk:           request.format.bulk,
-		eventIDCount:   eventIDCount,
-		eventKeyCount:  eventKeyCount,
-		eventCount:     result.Batch.RowCount,
-		untimedCount:   result.UntimedRows.CountRows(),
-		decodedBytes:   len(decoded),
-		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventKeyCount,
-		deduplication:  level,
+		bulk:             request.format.bulk,
+		eventIDCount:     eventIDCount,
+		eventKeyCount:    eventKeyCount,
+		eventCount:       result.Batch.RowCount,
+		untimedCount:     result.UntimedRows.CountRows(),
+		guessedTimeCount: result.GuessedTimeRows.CountRows(),
+		decodedBytes:     len(decoded),
+		placementBytes:   max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventKeyCount,
+		deduplication:    level,
 	}
 	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
 	times := result.Batch.MeasureRequestTimes(result.UntimedRows, header.ReceiptTime, request.firstAttemptTime)

@@ -82,8 +82,8 @@ type ingestOutcome struct {
 	eventIDCount int
 	// eventKeyCount is the number of event IDs or content keys that a writer will claim.
 	eventKeyCount int
-	// untimedCount counts the events that have the time of receipt.
-	untimedCount int
+	// untimedCount counts the events that have the time of receipt, and guessedTimeCount those whose own time is uncertain.
+	untimedCount, guessedTimeCount int
 	// placementBytes is what the request counts toward the tenant's use of shared partitions.
 	placementBytes int
 	// deduplication says which retries are recognized. It depends only on the request as it was sent.

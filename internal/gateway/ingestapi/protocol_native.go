@@ -46,6 +46,9 @@ func (nativeProtocol) writeSuccess(w http.ResponseWriter, _ *http.Request, outco
 	if outcome.untimedCount > 0 {
 		reply.Bytes = strconv.AppendInt(append(reply.Bytes, `,"untimed":`...), int64(outcome.untimedCount), 10)
 	}
+	if outcome.guessedTimeCount > 0 {
+		reply.Bytes = strconv.AppendInt(append(reply.Bytes, `,"time_guessed":`...), int64(outcome.guessedTimeCount), 10)
+	}
 	if !outcome.isIdempotent() {
 		reply.Bytes = append(reply.Bytes, `,"idempotent":false`...)
 	}

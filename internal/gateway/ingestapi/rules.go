@@ -109,6 +109,7 @@ func (r *ingestRequest) applyRuleOutcome(outcome ruleOutcome, header batch.Heade
 	r.eventKeyCount = record.ReplaceRows(outcome.redacted, outcome.dropped)
 	r.eventCount, r.droppedCount = record.Batch.RowCount, outcome.dropped.CountRows()
 	r.untimedCount -= result.UntimedRows.Intersect(outcome.dropped).CountRows()
+	r.guessedTimeCount -= result.GuessedTimeRows.Intersect(outcome.dropped).CountRows()
 	r.placementBytes = max(r.placementBytes, record.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost)
 	return record.Header, &record.Batch
 }

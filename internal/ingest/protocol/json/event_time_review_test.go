@@ -168,3 +168,25 @@ func TestReviewKeepsTheIdentityOfARequest(t *testing.T) {
 		assert.True(t, wasSelfIdentifying && isSelfIdentifying, body)
 	}
 }
+
+func FuzzReviewKeepsEventsAndTheIdentityOfARequest(f *testing.F) {
+	for _, bodies := range reviewedTimes {
+		for _, body := range bodies {
+			f.Add(body)
+		}
+	}
+	f.Fuzz(func(t *testing.T, body string) {
+		for _, decode := range []protocol.DecodeFunc{json.Decode, json.DecodeText, json.DecodeCSV} {
+			options := protocol.Options{ReceiptTime: time.Unix(0, receiptNanos)}
+			reviewed, err := decode([]byte(strings.TrimPrefix(body, "csv:")), options)
+			options.SkipsTimeReview = true
+			unreviewed, unreviewedErr := decode([]byte(strings.TrimPrefix(body, "csv:")), options)
+			if require.Equal(t, unreviewedErr, err); err == nil {
+				require.Equal(t, unreviewed.Batch.RowCount, reviewed.Batch.RowCount)
+				require.True(t, reviewed.SelfIdentifying || !unreviewed.SelfIdentifying)
+				reviewed.Release()
+				unreviewed.Release()
+			}
+		}
+	})
+}
