@@ -116,7 +116,8 @@ func TestRefusedQueriesMoveNoIngest(t *testing.T) {
 			}
 			_, _ = io.WriteString(w, `{"accepted":1}`)
 		})
-		c := New(Config{URLs: []string{"http://first.invalid", "http://second.invalid"}, HTTPClient: &http.Client{Transport: transport}, MaxAttempts: 1})
+		urls, httpClient := []string{"http://first.invalid", "http://second.invalid"}, &http.Client{Transport: transport}
+		c := New(Config{URLs: urls, HTTPClient: httpClient, MaxAttempts: 1, Monitor: NewMonitor(urls, httpClient)})
 		require.Error(t, c.CallJSON(t.Context(), http.MethodPost, "/v1/query", nil, nil))
 		for range 10 {
 			_, err := c.Ingest(t.Context(), IngestRequest{})
