@@ -49,9 +49,11 @@ const (
 	unknownWrites fault = "unknown writes"
 	refusedWrites fault = "refused writes"
 	queryOutage   fault = "query outage"
-	queryErrors   fault = "query errors"
-	slowQueries   fault = "slow queries"
-	absentWebhook fault = "absent receiver"
+	// queryErrors fails half of the queries, and failingQueries all.
+	queryErrors    fault = "query errors"
+	failingQueries fault = "failing queries"
+	slowQueries    fault = "slow queries"
+	absentWebhook  fault = "absent receiver"
 	// lostReplies makes a receiver accept half of the requests without a reply.
 	lostReplies        fault = "lost replies"
 	refusedResolutions fault = "refused resolutions"
@@ -405,7 +407,7 @@ func (c *simulatedCluster) runQuery(ctx context.Context, request *queryclient.Re
 		case request.Query.End == nil:
 			assert.True(c.t, request.IsProbe)
 			return nil
-		case c.faults[queryErrors] > 0 && c.random.IntN(2) == 0:
+		case c.faults[failingQueries] > 0 || c.faults[queryErrors] > 0 && c.random.IntN(2) == 0:
 			return apierror.New(apierror.Invalid, []string{"invalid_sql", queryclient.CodeTimeout}[c.random.IntN(2)], "cannot cast secret-value")
 		case c.faults[slowQueries] > 0:
 			latency += 3 * minEvery

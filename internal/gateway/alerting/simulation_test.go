@@ -38,6 +38,8 @@ type simulation struct {
 	deletions []simulatedDeletion
 	// storeFaultTimes has the seconds in which no gateway could be sure to write, in order.
 	storeFaultTimes []time.Time
+	// queryTime is when queries last worked.
+	queryTime time.Time
 }
 
 type simulatedDeletion struct {
@@ -74,10 +76,16 @@ func runSimulation(t *testing.T, seed uint64) {
 	s.addIncidents(start.Add(2*time.Minute), start.Add(faultTime+5*time.Minute), seed%20 < 2)
 	s.startGateway()
 	s.putRule(s.rule)
+	// With rare actions, each fault is longer, and no edit or move restarts the rule in it.
+	actionSeconds := pickValue(s.random, 20, 20, 100)
 	for end := start.Add(faultTime); time.Now().Before(end); s.advanceSecond() {
-		if s.random.IntN(20) == 0 {
-			s.runRandomAction(end)
+		if s.random.IntN(actionSeconds) == 0 {
+			s.runRandomAction(actionSeconds, end)
 		}
+	}
+	s.advanceSecond()
+	if s.random.IntN(2) == 0 {
+		s.loseQuorumBetweenDeletions()
 	}
 	for end := start.Add(faultTime + 30*time.Minute); time.Now().Before(end); {
 		s.advanceSecond()
@@ -85,7 +93,7 @@ func runSimulation(t *testing.T, seed uint64) {
 	s.checkHistory()
 }
 
-// addIncidents adds rows of four services. A burst fills the state several times, and its last part exceeds the limit on instances if mayLose.
+// addIncidents adds rows of four services. A burst fills the state several times, and a later one exceeds the limit on instances.
 func (s *simulation) addIncidents(start, end time.Time, hasBurst bool) {
 	drawDuration := func() time.Duration {
 		return time.Duration(1+s.random.IntN(pickValue(s.random, 3, 12, 60))) * minEvery
@@ -100,7 +108,7 @@ func (s *simulation) addIncidents(start, end time.Time, hasBurst bool) {
 		return
 	}
 	s.rule.For, s.maxEvery = 0, minEvery
-	for window, rowCount := range []int{120, 120, 120, 120, 120, 120, map[bool]int{true: 2 * maxActiveCount}[s.mayLose]} {
+	for window, rowCount := range []int{120, 120, 120, 120, 120, 120, 60: maxActiveCount + 10} {
 		for index := range rowCount {
 			rowStart := start.Add(time.Duration(window) * minEvery)
 			s.incidents = append(s.incidents, incident{fmt.Sprint(window, "-", index, strings.Repeat("x", 200)), rowStart, rowStart.Add(minEvery)})
@@ -114,11 +122,11 @@ func (s *simulation) scheduleFaultEnd(end time.Time, endFault func()) {
 	s.faultEnds[second] = append(s.faultEnds[second], endFault)
 }
 
-func (s *simulation) runRandomAction(lastFaultEnd time.Time) {
-	maxSeconds := pickValue(s.random, 10, 10, 60, 60, 60, 400)
+func (s *simulation) runRandomAction(actionSeconds int, lastFaultEnd time.Time) {
+	maxSeconds := actionSeconds * pickValue(s.random, 1, 1, 3, 3, 3, 20)
 	faults := []fault{storeOutage, unknownWrites, unknownWrites, refusedWrites, queryOutage, queryOutage, absentWebhook, lostReplies}
 	if s.mayLose {
-		if faults = append(faults, queryErrors, slowQueries); s.random.IntN(25) == 0 {
+		if faults = append(faults, queryErrors, failingQueries, slowQueries); s.random.IntN(25) == 0 {
 			maxSeconds = 2500
 		}
 	}
@@ -138,13 +146,28 @@ func (s *simulation) runRandomAction(lastFaultEnd time.Time) {
 	case action < 8 && hasStore:
 		s.editRule()
 	case hasStore:
-		deletion := simulatedDeletion{table: tenant.Spans, time: time.Now()}
 		if s.random.IntN(2) == 0 {
-			deletion.table, deletion.service = tenant.Logs, pickValue(s.random, "", "", "", "", "user-1", "user-2")
+			s.addDeletion(tenant.Logs, pickValue(s.random, "", "", "", "", "user-1", "user-2"))
+		} else {
+			s.addDeletion(tenant.Spans, "")
 		}
-		deletion.snapshot = s.deleteEvents(deletion.table, deletion.service)
-		s.deletions = append(s.deletions, deletion)
 	}
+}
+
+func (s *simulation) addDeletion(table tenant.Table, service string) {
+	s.deletions = append(s.deletions, simulatedDeletion{table: table, service: service, time: time.Now(), snapshot: s.deleteEvents(table, service)})
+}
+
+// loseQuorumBetweenDeletions REQUIRES that no other fault is in force.
+func (s *simulation) loseQuorumBetweenDeletions() {
+	s.runLocked(func() { s.losesQuorumInNextWrite = true })
+	s.addDeletion(tenant.Logs, "")
+	for range 30 {
+		s.advanceSecond()
+	}
+	s.runLocked(func() { s.losesQuorumInNextWrite, s.faults[storeOutage] = false, 0 })
+	s.addDeletion(tenant.Logs, "")
+	s.editRule()
 }
 
 func (s *simulation) editRule() {
@@ -174,7 +197,15 @@ func (s *simulation) advanceSecond() {
 		if stored = s.documents[metastore.AlertStateKind][simulatedRuleID]; s.isStopped || s.faults[storeOutage]+s.faults[unknownWrites]+s.faults[refusedWrites] > 0 {
 			s.storeFaultTimes = append(s.storeFaultTimes, now)
 		}
+		if s.faults[queryOutage] == 0 || s.queryTime.IsZero() {
+			s.queryTime = now
+		}
 	})
+	// The next window can be a minute away, and have a delay of a minute.
+	if now.Sub(s.queryTime) > maxLateness+150*time.Second && now.Sub(s.storeFaultTimes[len(s.storeFaultTimes)-1]) > 30*time.Second && now.Unix()%30 == 0 {
+		alert := new(s.getStoredState()).findHealthAlert()
+		require.True(s.t, alert != nil && alert.isActive(), "no result since %v is not reported", s.queryTime)
+	}
 	if now.Unix()%5 != 0 || !slices.ContainsFunc(s.deletions, func(d simulatedDeletion) bool { return d.erasedTime.IsZero() }) {
 		return
 	}
@@ -228,8 +259,10 @@ func (s *simulation) checkHistory() {
 			require.False(t, d.service == alert.Labels["service"] && !d.erasedTime.IsZero() && alert.time.After(d.erasedTime), "%+v was sent after the erasure of %+v", alert, d)
 		}
 	}
-	if !s.mayLose {
-		require.False(t, isReported(healthAlerts, incident{end: time.Now()}), "no fault justifies the loss in %+v", healthAlerts)
+	for _, alert := range healthAlerts {
+		for _, cause := range []healthCause{causeFailed, causeSkipped, causeDropped} {
+			require.True(t, s.mayLose || alert.Annotations[string(cause)] == "", "no fault justifies the loss in %+v", alert)
+		}
 	}
 	for index, row := range s.incidents {
 		s.checkIncident(row, byIncident[index], isReported(healthAlerts, row))
@@ -257,8 +290,9 @@ func (s *simulation) checkIncident(row incident, alerts []receivedAlert, isRepor
 		return
 	}
 	// A deletion refreshes the values, which can make one instance report two incidents if the gap between them was not evaluated.
-	require.True(t, duration-minEvery >= pendingTime || alerts[0].StartsAt.Before(row.start) && isReported, "%v has fired, but has not lasted for %v", row, pendingTime)
 	for _, alert := range alerts {
+		hasLasted := duration > pendingTime && !alert.StartsAt.Before(row.start.Add(pendingTime))
+		require.True(t, hasLasted || alert.StartsAt.Before(row.start) && isReported, "%v has fired before it has lasted for %v: %+v", row, pendingTime, alert)
 		if alert.Status == notify.StatusResolved && !isDeleted {
 			require.False(t, alert.EndsAt.Before(row.end) || alert.time.Before(row.end), "%v was resolved early by %+v", row, alert)
 		}
