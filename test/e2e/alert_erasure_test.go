@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/alerting/notify/notifytest"
+	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/test/storedfiles"
 )
 
@@ -29,10 +30,19 @@ func TestErasureReplacesTheKeyOfAlertLabelsAndKeepsOtherInstances(t *testing.T) 
 		}
 	}
 
+	for _, service := range []string{"deleted", "kept"} {
+		_, err := a.PutSilence(t.Context(), api.Silence{ID: service[:1], Matchers: map[string]string{"alertname": "errors", "service": service}, Duration: tenant.Duration(time.Hour)})
+		require.NoError(t, err)
+	}
+
 	deletion, err := a.DeleteEvents(t.Context(), api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Where: "service = 'deleted'"}})
 	require.NoError(t, err)
 	waitUntilErased(t, a.Client, deletion.ID)
 	a.waitForNotifications("deleted firing", "kept firing", "deleted resolved")
+	list, err := a.ListSilences(t.Context())
+	require.NoError(t, err)
+	require.Len(t, list.Silences, 2)
+	require.Equal(t, []string{"[erased]", "kept"}, []string{list.Silences[0].Matchers["service"], list.Silences[1].Matchers["service"]})
 	require.NotEmpty(t, keys)
 	for _, key := range keys {
 		require.Empty(t, storedfiles.ListFilesWithText(cluster.Directory, key[32:64]), "bytes 32 to 63 have encrypted the labels")

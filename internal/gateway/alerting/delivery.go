@@ -92,7 +92,7 @@ func (r *ruleRunner) runDeliveries(destination api.AlertDestination, requests <-
 	var resends resendSchedule
 	for delay := minDeliveryDelay; t.lifetime.Err() == nil; {
 		t.mutex.Lock()
-		state, silences := r.state, t.silences
+		state, silences := r.state, r.listSilencesLocked()
 		hasDeliveries := state.hasDeliveries(destination, t.GetTime())
 		if !state.hasDeliveries(state.Notifier.AlertDestination, t.GetTime()) {
 			r.undeliveredCount, r.deliveryErr = 0, nil

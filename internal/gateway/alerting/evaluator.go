@@ -316,7 +316,7 @@ func (e *Evaluator) saveProgress(ctx context.Context) error {
 		return len(t.rules)+len(t.silences)+len(t.updates) == 0
 	})
 	for _, t := range e.tenants {
-		t.deleteEndedSilences()
+		t.maintainSilences()
 		t.requestMaintenance()
 		if reached, hasRules := t.getProgress(now); hasRules && t.shard.hasRules {
 			if _, exists := progress[t.shard.claim]; !exists {

@@ -243,6 +243,65 @@ func TestDeletionErasesOnlyTheHistoryOfItsTable(t *testing.T) {
 	}
 }
 
+func (s *scenario) putSilence(id, service string, duration time.Duration) {
+	definition := api.Silence{ID: id, Matchers: map[string]string{nameLabel: simulatedRuleID, "service": service}, Duration: tenant.Duration(duration)}
+	s.runLocked(func() {
+		silence, err := NewSilence(definition, &s.owner, nil, time.Now())
+		require.NoError(s.t, err)
+		s.putDocumentLocked(metastore.SilenceKind, id, encodeJSON(silence))
+	})
+}
+
+func (s *scenario) formatSilences() (text string) {
+	s.runLocked(func() { text = string(encodeJSON(s.documents[metastore.SilenceKind])) })
+	return text
+}
+
+func TestSilenceForgetsADeletedValueAndStillApplies(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.runLocked(func() { s.clusterVersion = release.ClusterVersion3 })
+		s.addIncident("alice", 0, 24*time.Hour)
+		s.addIncident("cart", 0, 24*time.Hour)
+		s.addIncident("planned", 10*time.Minute, 24*time.Hour)
+		s.addIncident("search", 10*time.Minute, 24*time.Hour)
+		for index, service := range []string{"alice", "cart", "planned"} {
+			s.putSilence(fmt.Sprint(index), service, time.Hour)
+		}
+		s.putRule(s.rule)
+		time.Sleep(time.Minute)
+		saved := s.formatSilences()
+		s.deleteEvents(tenant.Spans, "")
+		time.Sleep(time.Minute)
+		require.Equal(t, saved, s.formatSilences(), "the previous release would ignore a hashed matcher")
+
+		s.runLocked(func() { s.clusterVersion = release.ClusterVersion4 })
+		s.deleteEvents(tenant.Spans, "")
+		time.Sleep(time.Minute)
+		require.Regexp(t, "alice.*cart.*planned", s.formatSilences())
+		s.deleteEvents(tenant.Logs, "alice")
+		s.sleepUntil(15 * time.Minute)
+		require.NotRegexp(t, "alice|planned", s.formatSilences())
+		require.Contains(t, s.formatSilences(), "cart")
+		require.Equal(t, []string{"search firing"}, s.listTransitions(""))
+	})
+}
+
+func TestCatchUpKeepsAnIncidentWithinAnEndedSilenceSilent(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.addIncident("cart", 30*time.Second, 90*time.Second)
+		s.addIncident("search", 30*time.Second, 3*time.Minute)
+		s.putRule(s.rule)
+		s.putSilence("brief", "cart", 2*time.Minute)
+		s.putSilence("outlasted", "search", 2*time.Minute)
+		endFault := s.startFault(queryOutage)
+		s.sleepUntil(4 * time.Minute)
+		endFault()
+		s.sleepUntil(6 * time.Minute)
+		require.Equal(t, []string{"search firing", "search resolved"}, s.listTransitions(""))
+		require.Equal(t, "{}", s.formatSilences())
+	})
+}
+
 func TestStateIsReadAgainAfterAWriteWithAnUnknownOutcome(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.addIncident("cart", 0, 24*time.Hour)

@@ -21,11 +21,19 @@ type Silence struct {
 	api.Silence
 	// KeyTables are those of the key that saved it. It applies only to the instances of rules that read no others, and only a key with all of them may see it.
 	KeyTables tenant.TableSet `json:"key_tables,omitempty"`
+	// No deletion up to Snapshot has affected the values of Matchers, which are often copied from an instance.
+	Snapshot int64 `json:"snapshot,omitempty"`
+	// HashedMatchers has the other matchers, with a hash of Salt and the value. They are written from cluster version 4 on.
+	HashedMatchers map[string]string `json:"hashed_matchers,omitempty"`
+	Salt           string            `json:"salt,omitempty"`
+
+	// isExtended marks one rule's copy of a silence that has ended, while a window that was due before that end is not done.
+	isExtended bool
 }
 
 // NewSilence applies the defaults to definition, and validates it.
 func NewSilence(definition api.Silence, owner *tenant.Tenant, keyTables tenant.TableSet, now time.Time) (Silence, error) {
-	s := Silence{Silence: definition, KeyTables: keyTables}
+	s := Silence{Silence: definition, KeyTables: keyTables, Snapshot: owner.DeletionSnapshot}
 	s.StartsAt = cmp.Or(s.StartsAt, now.Truncate(time.Second)).UTC()
 	s.EndsAt, s.Duration = cmp.Or(s.EndsAt, s.StartsAt.Add(s.Duration.Duration())).UTC(), 0
 	switch {
@@ -39,8 +47,11 @@ func NewSilence(definition api.Silence, owner *tenant.Tenant, keyTables tenant.T
 	for name, expected := range s.Matchers {
 		if name == "" || strings.TrimSpace(name) != name || strings.ContainsAny(name[len(name)-1:], "!=~<>") {
 			return s, fmt.Errorf("the matcher %.100q is not the name of a label: a silence supports only equality, without operators or spaces", name)
-		} else if name == tenantLabel && expected != owner.ID {
+		}
+		if name == tenantLabel && expected != owner.ID {
 			return s, fmt.Errorf("the matcher %s is %.100q, but each of the tenant's alerts has %q", tenantLabel, expected, owner.ID)
+		} else if expected == erasedValue {
+			return s, fmt.Errorf("the matcher %.100q is %s, which stands for a value that a deletion has hidden: expected that value", name, erasedValue)
 		}
 	}
 	return s, nil
@@ -77,8 +88,33 @@ func findLabel(labels map[string]string, name string) string {
 	return ""
 }
 
+// covers reports whether s is in force at now, or was during all of i so far. A rule that catches up finds i only after the end of s.
+func (s *Silence) covers(i *instance, now time.Time) bool {
+	switch {
+	case now.Before(s.EndsAt):
+		return !now.Before(s.StartsAt)
+	case i.StartsAt.Before(s.StartsAt) || i.isHealthAlert():
+		return false
+	case i.isActive():
+		return s.isExtended
+	}
+	return !i.EndsAt.After(s.EndsAt)
+}
+
+// listSilencesLocked returns the tenant's silences as they apply to the rule.
+func (r *ruleRunner) listSilencesLocked() []Silence {
+	silences := r.tenant.silences
+	if now := r.tenant.GetTime(); r.rule != nil && slices.ContainsFunc(silences, func(s Silence) bool { return s.EndsAt.After(r.dueAt) && !s.EndsAt.After(now) }) {
+		silences = slices.Clone(silences)
+		for index := range silences {
+			silences[index].isExtended = silences[index].EndsAt.After(r.dueAt)
+		}
+	}
+	return silences
+}
+
 func (s *Silence) matches(ruleID string, i *instance, now time.Time) bool {
-	if now.Before(s.StartsAt) || !now.Before(s.EndsAt) || !AllowsTables(s.KeyTables, i.Tables) {
+	if !s.covers(i, now) || !AllowsTables(s.KeyTables, i.Tables) {
 		return false
 	}
 	if expected, exists := s.Matchers[nameLabel]; exists && expected != ruleID {
@@ -86,6 +122,11 @@ func (s *Silence) matches(ruleID string, i *instance, now time.Time) bool {
 	}
 	for name, expected := range s.Matchers {
 		if name != nameLabel && name != tenantLabel && expected != findLabel(i.Labels, name) {
+			return false
+		}
+	}
+	for name, expected := range s.HashedMatchers {
+		if expected != s.hashValue(findLabel(i.Labels, name)) {
 			return false
 		}
 	}

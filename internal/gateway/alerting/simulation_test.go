@@ -73,7 +73,7 @@ func runSimulation(t *testing.T, seed uint64) {
 	s.rule.For = tenant.Duration(pickValue(s.random, 0, 0, 20*time.Second, time.Minute))
 	start := time.Now()
 	s.storeFaultTimes = []time.Time{start}
-	s.addIncidents(start.Add(2*time.Minute), start.Add(faultTime+5*time.Minute), seed%20 < 2)
+	s.addIncidents(start.Add(2*time.Minute), start.Add(faultTime+5*time.Minute), seed%50 < 2)
 	s.startGateway()
 	s.putRule(s.rule)
 	// With rare actions, each fault is longer, and no edit or move restarts the rule in it.

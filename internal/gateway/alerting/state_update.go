@@ -24,7 +24,7 @@ func (r *ruleRunner) updateState(change func(*State, changeInput) error) error {
 	}
 	t, now := r.tenant, r.tenant.GetTime()
 	t.mutex.Lock()
-	previous, deletionSnapshot, silences, nextEnd := r.state, t.deletionSnapshot, t.silences, r.nextEnd
+	previous, deletionSnapshot, silences, nextEnd := r.state, t.deletionSnapshot, r.listSilencesLocked(), r.nextEnd
 	t.mutex.Unlock()
 	next := previous.clone()
 	if next.predates(deletionSnapshot) {

@@ -13,14 +13,19 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // queryCapacity is the total weight of a tenant's running queries. Each weighs a share that follows the tenant's current limit.
 const queryCapacity = 1 << 30
 
-// endedSilenceLifetime covers the difference between the clocks of gateways.
-const endedSilenceLifetime = time.Minute
+const (
+	// endedSilenceLifetime covers the difference between the clocks of gateways, and the delay of a delivery.
+	endedSilenceLifetime = time.Minute
+	// maxSilenceExtension bounds the time for which an ended silence is kept for a rule that is behind.
+	maxSilenceExtension = 24 * time.Hour
+)
 
 // tenantRunner has what the rules of one tenant share. No rule waits for anything of another tenant, except for the fair turns at
 // the CPU and the metastore.
@@ -37,8 +42,8 @@ type tenantRunner struct {
 	querySlots    *semaphore.Weighted
 	sendSlots     sendSlots
 	deletedTables deletedTableCache
-	// silenceDeletion is held while ended silences are deleted.
-	silenceDeletion sync.Mutex
+	// silenceMaintenance is held while maintainSilences writes.
+	silenceMaintenance sync.Mutex
 
 	mutex    sync.Mutex // Guards the fields below, and the mutable ones of each ruleRunner.
 	rules    map[string]*ruleRunner
@@ -134,18 +139,31 @@ func (t *tenantRunner) requestMaintenance() {
 	}
 }
 
-// deleteEndedSilences deletes the silences that ended more than endedSilenceLifetime ago, unless an earlier call is still doing so.
-func (t *tenantRunner) deleteEndedSilences() {
-	hasEnded := func(s *Silence) bool { return t.GetTime().Sub(s.EndsAt) > endedSilenceLifetime }
+// maintainSilences deletes the silences whose end every rule has passed by endedSilenceLifetime, and erases the deleted values of the
+// others, unless an earlier call is still doing so.
+func (t *tenantRunner) maintainSilences() {
+	now := t.GetTime()
 	t.mutex.Lock()
-	ended := slices.DeleteFunc(slices.Clone(t.silences), func(s Silence) bool { return !hasEnded(&s) })
+	silences, deletionSnapshot, isLoaded, progress := t.silences, t.deletionSnapshot, t.hasLoadedRules, now
+	for _, runner := range t.rules {
+		if runner.rule != nil {
+			progress = getEarlierTime(progress, getLatestTime(runner.dueAt, now.Add(-maxSilenceExtension)))
+		}
+	}
 	t.mutex.Unlock()
-	if len(ended) == 0 || !t.silenceDeletion.TryLock() {
+	hasEnded := func(s *Silence) bool { return progress.Sub(s.EndsAt) > endedSilenceLifetime }
+	mayErase := t.Views.GetView().ClusterVersion >= release.ClusterVersion4
+	silences = slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool { return !hasEnded(&s) && (!mayErase || !s.predates(deletionSnapshot)) })
+	if len(silences) == 0 || !isLoaded || !t.silenceMaintenance.TryLock() {
 		return
 	}
 	t.tasks.Go(func() {
-		defer t.silenceDeletion.Unlock()
-		for _, silence := range ended {
+		defer t.silenceMaintenance.Unlock()
+		for _, silence := range silences {
+			if !hasEnded(&silence) {
+				_ = t.eraseSilenceMatchers(silence, deletionSnapshot) // The next call repeats a failed attempt.
+				continue
+			}
 			// A failed deletion is repeated by the next call.
 			_ = t.Store.UpdateDocument(t.lifetime, metastore.SilenceKind, t.ref, silence.ID, func(stored json.RawMessage) (json.RawMessage, error) {
 				var current Silence

@@ -35,7 +35,7 @@ func (a *Alerts) ServeSilenceList(w http.ResponseWriter, r *http.Request, caller
 	list := api.SilenceList{Silences: []api.Silence{}, Stale: isStale}
 	for _, silence := range silences {
 		if caller.AllowedTables.Covers(silence.KeyTables) && silence.EndsAt.After(a.evaluator.GetTime()) {
-			list.Silences = append(list.Silences, silence.Silence)
+			list.Silences = append(list.Silences, silence.Describe())
 		}
 	}
 	return writeChargedJSON(w, list)

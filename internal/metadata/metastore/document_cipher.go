@@ -97,12 +97,15 @@ func (d *documentCipher) loadOrCreateKey(ctx context.Context) error {
 func (d *documentCipher) getEntryKey() string { return schema.EntryPrefix + d.key.Object }
 
 func (d *documentCipher) getAESKeys(storageKey string) (current, previous []byte) {
-	return d.key.GetAESKeys(isAlertStateKey(storageKey))
+	return d.key.GetAESKeys(hasRotatedKey(storageKey))
 }
 
-func isAlertStateKey(storageKey string) bool {
-	return strings.HasPrefix(storageKey, AlertStateKind.prefix)
+// hasRotatedKey reports whether the document can have event data. A silence has the rotated key only from cluster version 4 on.
+func hasRotatedKey(storageKey string) bool {
+	return strings.HasPrefix(storageKey, AlertStateKind.prefix) || isSilenceKey(storageKey)
 }
+
+func isSilenceKey(storageKey string) bool { return strings.HasPrefix(storageKey, SilenceKind.prefix) }
 
 func newAEAD(aesKey []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(aesKey)
@@ -124,7 +127,7 @@ func decryptValue(aesKey []byte, stored *mvccpb.KeyValue) (definition []byte) {
 	return definition
 }
 
-// hasPreviousKey reports whether stored is an alert state from before the last rotation. stored may be nil.
+// hasPreviousKey reports whether stored is an alert state or a silence from before the last rotation. stored may be nil.
 func (d *documentCipher) hasPreviousKey(stored *mvccpb.KeyValue) bool {
 	_, previous := d.getAESKeys(string(stored.GetKey()))
 	return isEncrypted(stored) && decryptValue(previous, stored) != nil
@@ -138,6 +141,9 @@ func (d *documentCipher) encode(storageKey string, definition []byte, clusterVer
 		return nil, errKeyNeeded
 	}
 	current, _ := d.getAESKeys(storageKey)
+	if isSilenceKey(storageKey) && clusterVersion < release.ClusterVersion4 {
+		current, _ = d.key.GetAESKeys(false)
+	}
 	aead, err := newAEAD(current)
 	if err != nil {
 		return nil, err
@@ -159,6 +165,9 @@ func (d *documentCipher) decodeWithKey(stored *mvccpb.KeyValue) (document Docume
 	if document.Definition = decryptValue(current, stored); document.Definition == nil {
 		document.Definition = decryptValue(previous, stored)
 	}
+	if permanent, _ := d.key.GetAESKeys(false); document.Definition == nil && isSilenceKey(string(stored.Key)) {
+		document.Definition = decryptValue(permanent, stored)
+	}
 	if document.Definition == nil && !d.isCurrent {
 		return document, errKeyNeeded
 	}
@@ -166,7 +175,7 @@ func (d *documentCipher) decodeWithKey(stored *mvccpb.KeyValue) (document Docume
 }
 
 // decode is decodeWithKey, but loads the key if it needs to. stored must have been read before the first call. If a rotation has since
-// removed the AES key of an alert state, it decodes the value that has replaced stored.
+// removed the AES key of stored, it decodes the value that has replaced stored.
 func (d *documentCipher) decode(ctx context.Context, stored *mvccpb.KeyValue) (Document, error) {
 	for {
 		document, err := d.decodeWithKey(stored)
@@ -175,7 +184,7 @@ func (d *documentCipher) decode(ctx context.Context, stored *mvccpb.KeyValue) (D
 				document, err = d.decodeWithKey(stored)
 			}
 		}
-		if err != nil || document.Definition != nil || !isEncrypted(stored) || !isAlertStateKey(string(stored.Key)) {
+		if err != nil || document.Definition != nil || !isEncrypted(stored) || !hasRotatedKey(string(stored.Key)) {
 			return document, err
 		}
 		response, err := d.etcd.ReadKeys(ctx, string(stored.Key))

@@ -7,7 +7,7 @@ import (
 )
 
 // An object of [TierKey] has three AES-256 keys: that of all documents other than alert states, which never changes, and the current and
-// the previous one of alert states.
+// the previous one of alert states. From cluster version 4 on, silences count as alert states.
 const (
 	aesKeyBytes      = 32
 	DocumentKeyBytes = 3 * aesKeyBytes
