@@ -17,13 +17,13 @@ const maxStalledObjectCount = 8
 // maxStalledAloneCount bounds the time spent on a failed disk that still answers some reads from its cache.
 const maxStalledAloneCount = 256
 
-// circuitBreaker opens, permanently, once the attempts on an endpoint have only timed out for baseAttemptTimeout after a first timeout.
+// circuitBreaker opens, permanently, once the attempts on an endpoint have only timed out or failed to connect for baseAttemptTimeout.
 // It also opens once reads of maxStalledObjectCount objects have stalled, one of them twice in sequence, and none has succeeded between.
 // An object does not count if a read has succeeded while its own hung: concurrent reads of intact objects end long before any stall.
 type circuitBreaker struct {
 	reportOpen func()
 	mutex      sync.Mutex // guards the fields below
-	// firstTimeout is zero unless the last attempt that ended has timed out.
+	// firstTimeout is zero unless the last attempt that ended has timed out or failed to connect.
 	firstTimeout time.Time
 	// stallTimes has the time of the first stalled read of each object since the last successful read.
 	stallTimes map[string]time.Time
@@ -83,14 +83,20 @@ func (b *circuitBreaker) checkClosed() error {
 func (b *circuitBreaker) recordResult(startTime time.Time, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	switch networkError, isNetworkError := errors.AsType[net.Error](err); {
-	case !isNetworkError || !networkError.Timeout():
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	switch isTimeout := isNetworkError && networkError.Timeout(); {
+	case !isTimeout && !isDialError(err):
 		b.firstTimeout = time.Time{}
 	case b.firstTimeout.IsZero():
 		b.firstTimeout = time.Now()
 	case !startTime.Before(b.firstTimeout) && time.Since(b.firstTimeout) >= baseAttemptTimeout:
 		b.openLocked(err)
 	}
+}
+
+func isDialError(err error) bool {
+	operationError, isOperationError := errors.AsType[*net.OpError](err)
+	return isOperationError && operationError.Op == "dial"
 }
 
 func (b *circuitBreaker) recordRead(name string, startTime time.Time, err error) {
