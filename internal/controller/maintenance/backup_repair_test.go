@@ -1,9 +1,11 @@
 package maintenance_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,5 +87,28 @@ func TestCorruptCopyOfABackupOrTheChangeLogIsNoRepairSource(t *testing.T) {
 	c.WaitUntil("the store is ready", isReady)
 	for _, object := range objects {
 		require.Equal(t, 1, c.CountCopies(object), object)
+	}
+}
+
+func TestCorruptCopiesOfABackupAreReplacedOnceTheirStoppedPeersReturn(t *testing.T) {
+	c, _, _ := storagetest.StartWithTwoTenants(t)
+	c.Config.RepairDelay = time.Millisecond
+	contents := uploadUnrecorded(t, c)
+	maps.DeleteFunc(contents, func(object string, _ []byte) bool { return !strings.HasPrefix(object, objstore.BackupPrefix) })
+	for object, data := range contents {
+		require.NoError(t, c.Objects.Delete(t.Context(), object))
+		for _, location := range c.Objects.Locations()[1:] {
+			require.NoError(t, c.Objects.PutCopy(t.Context(), location, object, data))
+		}
+		c.Backends[1].FlipBit(object, 5)
+	}
+	stopStores(c, 0b100)
+	c.StartCatalog()
+	storagetest.WaitForInventories(c)
+	stopStores(c, 0)
+	for object, expected := range contents {
+		c.WaitUntil("each copy of "+object+" is intact", func() bool {
+			return !slices.ContainsFunc(readCopies(t, c, object), func(actual []byte) bool { return !slices.Equal(expected, actual) })
+		})
 	}
 }

@@ -36,9 +36,15 @@ type Reconciler struct {
 	// needsOrphanReport makes the next complete inventory replace lastOrphanReport.
 	needsOrphanReport atomic.Bool
 	lastOrphanReport  atomic.Pointer[orphanReport]
+	// isRebuilding is set during a rebuild of manifests, and during the pause after one that has failed.
+	isRebuilding atomic.Bool
+	// needsBackupScrub is set by a sign of a corrupt copy under [objstore.BackupPrefix], until repairUnrecorded has scrubbed all of those.
+	needsBackupScrub atomic.Bool
 	// repairedZones has the zone of each location that was reachable when repairUnrecorded last succeeded. It is nil
 	// from a sign of a lost disk or copy, or a change of those locations or zones, until it succeeds again.
 	repairedZones map[string]string
+	// unscrubbed has the objects that [Reconciler.checkRestartedStore] has still to scrub, by location.
+	unscrubbed map[string][]string
 	// unreachableSince maps each location whose last listing failed to the first of those failures.
 	unreachableSince map[string]time.Time
 }
@@ -50,7 +56,7 @@ func NewReconciler(lifetime context.Context, dependencies Dependencies, repairDe
 ) *Reconciler {
 	r := &Reconciler{
 		Dependencies: dependencies, lifetime: lifetime, repairDelay: repairDelay, computePause: computePause,
-		unreachableSince: map[string]time.Time{},
+		unreachableSince: map[string]time.Time{}, unscrubbed: map[string][]string{},
 	}
 	r.lastInventory.Store(&inventorySummary{})
 	r.Health.SetProblems(copiesCheck, []api.Problem{api.NewProblem("objects_unchecked", api.SeverityError, "a new controller has not listed the object store yet")})
@@ -100,6 +106,9 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 		return err
 	}
 	plan := r.planRepairs(inventories, snapshot, references)
+	if len(plan.unreachable) == 0 && (plan.lostCount > 0 || references.CheckComplete() != nil) {
+		r.startRebuild(ctx, inventories)
+	}
 	complete, err := r.repairCopies(ctx, inventories, plan)
 	if references.CheckComplete() != nil {
 		complete = nil
@@ -107,6 +116,12 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 	errs := []error{err, references.CheckComplete()}
 	summary := inventorySummary{isUnfinished: plan.hasDeferredRepairs || plan.uncheckedCount > 0 || len(plan.delayed) > 0}
 	for _, listing := range complete {
+		if len(listing.startMarkers) == 0 {
+			continue
+		} else if isIntact, err := r.checkRestartedStore(ctx, listing.location, references); !isIntact {
+			errs, summary.isUnfinished = append(errs, err), true
+			continue
+		}
 		err := r.deleteObjects(ctx, listing.location, listing.startMarkers)
 		if errs = append(errs, err); err == nil {
 			summary.deletedMarkers = append(summary.deletedMarkers, listing.startMarkers...)

@@ -35,7 +35,7 @@ func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory,
 	for _, listing := range inventories {
 		zones[listing.location] = r.Objects.GetZone(listing.location)
 	}
-	if hasMarker || len(plan.repairs) > 0 || !maps.Equal(zones, r.repairedZones) {
+	if hasMarker || len(plan.repairs) > 0 || r.needsBackupScrub.Load() && len(plan.unreachable) == 0 || !maps.Equal(zones, r.repairedZones) {
 		r.repairedZones = nil
 	}
 	if len(inventories) < r.Objects.CopyCount() {

@@ -24,7 +24,8 @@ type unrecordedObject struct {
 	size      int64
 	checksums []objstore.RangeChecksum
 	// replaced is zero unless a garbage record names the object.
-	replaced packmeta.ReplacedObject
+	replaced   packmeta.ReplacedObject
+	needsScrub bool
 }
 
 // listWholeCopies returns the locations of the copies that have the object's size, or else of the largest ones, and that size.
@@ -44,10 +45,10 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 	if err != nil {
 		return err
 	}
-	backupSizes := map[string]int64{}
+	backupSizes, scrubsBackups := map[string]int64{}, r.needsBackupScrub.Load() && len(unreachable) == 0
 	for name, object := range objects {
 		present, size := object.listWholeCopies()
-		if len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
+		if object.needsScrub = scrubsBackups && strings.HasPrefix(name, objstore.BackupPrefix); !object.needsScrub && len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
 			delete(objects, name)
 		} else if checksum, hasChecksum := payload.ParseChecksum(name); hasChecksum {
 			object.checksums = []objstore.RangeChecksum{{Size: size, Checksum: checksum}}
@@ -64,6 +65,7 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 		if checksums, canCopy := backupChecksums[name]; canCopy {
 			objects[name].checksums = checksums
 		} else {
+			r.needsBackupScrub.Store(true)
 			delete(objects, name)
 		}
 	}
@@ -77,7 +79,10 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 			return nil
 		})
 	}
-	return errors.Join(err, group.Wait())
+	if err = errors.Join(err, group.Wait()); err == nil && scrubsBackups {
+		r.needsBackupScrub.Store(false)
+	}
+	return err
 }
 
 // listUnrecorded returns the objects of repairUnrecorded by name, with the checksums that the metastore has.
@@ -130,11 +135,18 @@ func (r *Reconciler) listUnrecorded(ctx context.Context, inventories []*inventor
 func (r *Reconciler) repairUnrecordedObject(ctx context.Context, name string, object *unrecordedObject, unreachable []string) error {
 	present, _ := object.listWholeCopies()
 	source := objstore.Object{Name: name, Locations: present}
+	if object.needsScrub && object.checksums != nil {
+		corrupt, err := r.Objects.Scrub(ctx, source, object.checksums[0].Size, object.checksums)
+		if r.logCorruptCopies(name, corrupt, err); err != nil && len(corrupt) < len(present) {
+			return err
+		}
+	}
 	_, err := r.Objects.Repair(ctx, source, object.checksums, unreachable...)
 	switch isEveryCopyListed := len(unreachable) == 0 && isSubset(object.replaced.Locations, r.Objects.Locations()); {
 	case err == nil || object.checksums == nil:
 	case strings.HasPrefix(name, objstore.BackupPrefix):
 		if r.isEveryCopyCorrupt(ctx, source, object.checksums[0]) {
+			r.needsBackupScrub.Store(true)
 			return nil // No part of it is usable. The next backup is its repair.
 		}
 	case isEveryCopyListed && (object.replaced.Size > 0 || strings.HasPrefix(name, objstore.PayloadPrefix) && r.isEveryCopyCorrupt(ctx, source, object.checksums[0])):

@@ -203,10 +203,10 @@ func (s *Scrubber) scrubObject(ctx context.Context, references ReferenceSet, nam
 	return len(corrupt) > 0 || errors.Is(err, objstore.ErrInvalidRange), isUnreadable, err // That error is a truncated copy.
 }
 
-func (s *Scrubber) logCorruptCopies(name string, locations []string, scrubErr error) {
+func (d *Dependencies) logCorruptCopies(name string, locations []string, scrubErr error) {
 	if len(locations) > 0 {
-		s.Metrics.CorruptCopies.Add(float64(len(locations)))
-		s.Logger.Error("an object has corrupt copies", "object", name, "locations", locations, "is_repaired", scrubErr == nil)
+		d.Metrics.CorruptCopies.Add(float64(len(locations)))
+		d.Logger.Error("an object has corrupt copies", "object", name, "locations", locations, "is_repaired", scrubErr == nil)
 	}
 }
 

@@ -107,11 +107,13 @@ func TestUnreadableManifestFailsOnlyItsTimeRangeAndStopsTheDeletionOfOrphans(t *
 	stop := c.StartCatalog()
 	commitAndSeal(t, c, c.NewFile(first, 1))
 	waitForGarbageCollection(t, c)
-	sealed, pack := listEntries(t, c, packmeta.TierManifest)[0], c.ListFiles(first)[0].Object
+	sealed, file := listEntries(t, c, packmeta.TierManifest)[0], c.ListFiles(first)[0]
+	pack := file.Object
 	stop()
 	flipBits := func() {
 		for _, backend := range c.Backends {
 			backend.FlipBit(sealed.Object, 50)
+			backend.FlipBit(pack, file.Size-20) // Its footer is corrupt too, so the manifest cannot be rebuilt.
 		}
 	}
 	flipBits()
@@ -150,7 +152,9 @@ func TestLostManifestIsDroppedWithItsTenant(t *testing.T) {
 	c, first, _ := startSealingCluster(t)
 	stop := c.StartCatalog()
 	commitAndSeal(t, c, c.NewFile(first, 1))
+	pack := c.ListFiles(first)[0].Object
 	stop()
+	require.NoError(t, c.Objects.Delete(t.Context(), pack)) // So the manifest cannot be rebuilt.
 	require.NoError(t, c.Objects.Delete(t.Context(), listEntries(t, c, packmeta.TierManifest)[0].Object, c.Objects.Locations()...))
 	c.StartCatalog()
 	c.WaitForProblems("objects_lost", "task_failing")
