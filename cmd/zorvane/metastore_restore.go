@@ -294,12 +294,23 @@ func printRestoreReport(report backup.Report) {
 	if report.SkippedCount > 0 {
 		fmt.Printf("skipped %d records\n", report.SkippedCount)
 	}
+	if report.SalvagedRowCount > 0 {
+		fmt.Printf("recovered %d events from packs that the change log lacks\n", report.SalvagedRowCount)
+	}
+	if report.RepeatedDeletionCount > 0 {
+		fmt.Printf("applied %d deletions again whose conditions the bucket still had\n", report.RepeatedDeletionCount)
+	}
 	for _, ref := range report.RecoveredTenants {
 		fmt.Printf("tenant %s: recovered with default limits and no keys; its events are kept until you set its retention\n", ref.ID)
 	}
 	if report.IsLossless {
 		fmt.Println("no acknowledged event was lost")
 	} else {
+		since := "the cluster was created"
+		if !report.RestoredTime.IsZero() {
+			since = report.RestoredTime.UTC().Format(time.RFC3339)
+		}
+		fmt.Printf("deleted events may be visible again: repeat each deletion, change of rules and revocation of a key since %s\n", since)
 		fmt.Println("retentions may be reverted, so no event expires: check them with zorvane tenant list before resume-gc")
 		fmt.Println("events may be lost, so garbage collection stays suspended until resume-gc")
 	}

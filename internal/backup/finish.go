@@ -37,6 +37,12 @@ type Report struct {
 	SkippedCount uint64
 	// RecoveredTenants were created after the restored revision, and have acknowledged events or are in a node's view.
 	RecoveredTenants []tenant.Ref
+	// SalvagedRowCount is the number of events in the packs that were committed, or about to be, after the change log had ended.
+	SalvagedRowCount int64
+	// RepeatedDeletionCount is the number of deletions after the restored revision that were applied again.
+	RepeatedDeletionCount int
+	// RestoredTime precedes each change that the restored metadata lacks. It is zero if it is unknown, or if IsLossless is true.
+	RestoredTime time.Time
 	// IsLossless is true if every acknowledged event is in the restored metadata or in the queue.
 	IsLossless bool
 }
@@ -100,6 +106,12 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, err
 	}
 	report.Problems, report.IsLossless = found.problems, view.Restore.HasWholeLog && len(found.problems) == 0
+	report.SalvagedRowCount, report.RepeatedDeletionCount = found.salvagedRowCount, found.repeatedDeletionCount
+	if !report.IsLossless {
+		if report.RestoredTime, err = f.findRestoredTime(ctx, view.Restore.Revision); err != nil {
+			return report, err
+		}
+	}
 	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.TenantStore); err != nil {
 		return report, err
 	}
@@ -180,7 +192,10 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *clusterview.View, t
 	if !found.hasWholeLog && !f.Sleep(ctx, recovery.TrimTimeout) {
 		return nil, ctx.Err()
 	}
-	return inspect()
+	if found, err = inspect(); err != nil {
+		return nil, err
+	}
+	return f.applySalvage(ctx, view, found, own.storageID, inspect)
 }
 
 // checkProblems returns ErrIncompleteRestore if there are problems and isLossAccepted is false.

@@ -55,10 +55,7 @@ func (f Finisher) findIncompleteManifests(ctx context.Context, found *inspection
 
 // unsealAffectedManifests moves the entries of the incomplete and the collected manifests to the restored store.
 func (f Finisher) unsealAffectedManifests(ctx context.Context, found *inspection) error {
-	recovered, err := f.recoverManifests(ctx, found.collectedManifests, found.revision)
-	if err != nil {
-		return err
-	}
+	recovered := recoverManifests(found.collectedManifests, found.salvage, found.revision)
 	var recoveredCount, sealedCount int
 	for _, unsealed := range recovered {
 		recoveredCount, sealedCount = recoveredCount+len(unsealed.entries), sealedCount+unsealed.manifest.Manifest.PackCount

@@ -75,7 +75,7 @@ func testRestoreOfAnOldFile(t *testing.T, isLeaseReused bool) {
 	later.Segments[0].OldestRevision, later.Segments[0].NewestRevision = 2, 2 // It is a copy of older rows.
 	laterLease := revision + 2
 	if isLeaseReused {
-		laterLease = lease.ID
+		laterLease = lease.ID - 1 // No manifest of the file has it.
 	}
 	seal(packmeta.NewObjectName(laterLease), first, shared, kept, later)
 	for _, pack := range []*packmeta.Pack{merged, expired.Pack} {

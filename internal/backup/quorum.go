@@ -111,17 +111,25 @@ func listObjectNames(ctx context.Context, store *objstore.Store, prefix string) 
 
 // listPacks returns the set of the bucket's packs. It keeps 8 bytes of each copy, since a bucket can have 25 million.
 func listPacks(ctx context.Context, store *objstore.Store) (isListed func(object string) bool, err error) {
-	seed := maphash.MakeSeed()
 	hashes, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) (hashes []uint64, err error) {
 		err = store.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
-			hashes = append(hashes, maphash.String(seed, info.Name))
+			hashes = append(hashes, hashName(info.Name))
 			return nil
 		})
 		return hashes, err
 	})
+	return newNameSet(hashes), err
+}
+
+var nameSeed = maphash.MakeSeed()
+
+func hashName(object string) uint64 { return maphash.String(nameSeed, object) }
+
+// newNameSet returns the set of the objects whose results of hashName are in hashes, which it sorts.
+func newNameSet(hashes []uint64) (hasObject func(object string) bool) {
 	slices.Sort(hashes)
 	return func(object string) bool {
-		_, isFound := slices.BinarySearch(hashes, maphash.String(seed, object))
+		_, isFound := slices.BinarySearch(hashes, hashName(object))
 		return isFound
-	}, err
+	}
 }

@@ -88,7 +88,12 @@ func (m *Manager) addEntry(ctx context.Context, request *catalogclient.DeletionR
 		Segments: []packmeta.Segment{{Tenant: owner, Table: request.Deletion.Table, Size: size, Checksum: crc32c.Checksum(request.Predicate)}},
 		Deletion: &packmeta.Deletion{ID: request.Deletion.ID, MinTime: request.MinTime, MaxTime: request.MaxTime, Request: described},
 	}
-	if pack.Locations, err = m.Objects.Put(objstore.MarkAsReclaim(ctx), name, request.Predicate); err != nil {
+	data, err := m.appendIntent(ctx, pack, request.Predicate)
+	if err != nil {
+		return entry, err
+	}
+	if pack.Locations, err = m.Objects.Put(objstore.MarkAsReclaim(ctx), name, data); err != nil {
+		m.deleteUnusedPredicate(ctx, name)
 		return entry, apierror.New(apierror.Unavailable, "object_store_unavailable", "nothing was deleted, because the predicate could not be stored: %v", err)
 	}
 	err = m.Swapper.Commit(ctx, func(builder *swap.Builder) error {

@@ -34,6 +34,8 @@ import (
 // Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
 type Store interface {
 	documentkeys.AlertStateStore
+	metastore.RecordSwapper
+	ReadRevision(ctx context.Context) (int64, error)
 	GetDeletion(ctx context.Context, owner tenant.Ref, id string) (metastore.DeletionRecord, error)
 	ListPendingDeletions(ctx context.Context) ([]metastore.DeletionRecord, error)
 	CountPendingDeletions(ctx context.Context, owner tenant.Ref) (int64, error)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
@@ -15,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -26,6 +28,9 @@ const (
 )
 
 var errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
+
+// intentSequence is the [packmeta.Intent.Sequence] of this process's last pack.
+var intentSequence atomic.Uint64
 
 // pendingPack is an encoded cycle on its way to its commit.
 //
@@ -88,6 +93,7 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 
 // producePacks encodes cycles and starts their uploads until readContext ends.
 func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, scope claimScope, encode encodeFunc, pending chan<- *pendingPack) {
+	var storageID string
 	for isFirst := true; ; isFirst = false {
 		next, err := source.readCycle(readContext)
 		if err != nil || w.withholdRevokedRecords(readContext, next.records) != nil {
@@ -108,9 +114,18 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}); err != nil {
 			return
 		}
+		if storageID == "" && w.retryUntilDone(readContext, "commit", func() (err error) {
+			storageID, err = w.Partitions.ReadStorageID(readContext)
+			return err
+		}) != nil {
+			return
+		}
 		encoder, err := encode(readContext, pack, winners)
 		if err != nil {
 			return
+		}
+		if pack.commit.Pack != nil && w.Views.GetView().ClusterVersion >= release.ClusterVersion4 {
+			pack.data = pack.commit.AppendIntent(pack.data, storageID, intentSequence.Add(1))
 		}
 		upload := func() {
 			err := w.uploadPack(uploadContext, pack, func() bool { return isFirst && readContext.Err() == nil })

@@ -6,11 +6,9 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
-
-// logObjectChecksum is the CRC32C of any bytes that end with their own CRC32C, as an object of the change log does.
-const logObjectChecksum = 0x48674bc7
 
 // ObjectChecksums has the checksums of objects by name.
 type ObjectChecksums = map[string][]objstore.RangeChecksum
@@ -24,7 +22,7 @@ func ReadChecksums(ctx context.Context, store *objstore.Store, sizes map[string]
 		directory, file, _ := strings.Cut(strings.TrimPrefix(object, objstore.BackupPrefix), "/")
 		switch {
 		case strings.HasPrefix(object, LogPrefix):
-			checksums[object] = []objstore.RangeChecksum{{Size: size, Checksum: logObjectChecksum}}
+			checksums[object] = []objstore.RangeChecksum{{Size: size, Checksum: crc32c.Residue}} // It ends with its own checksum.
 		case "/"+file != ManifestSuffix && !strings.HasPrefix(file, partPrefix):
 			checksums[object] = nil
 		case !isRead[directory]:

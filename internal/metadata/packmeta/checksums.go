@@ -33,6 +33,7 @@ func (e Entry) ConvertToReplaced() ReplacedObject {
 	for _, item := range items { // The items of a pack are contiguous from offset 0.
 		replaced.Checksum, replaced.Size = crc32c.Combine(replaced.Checksum, item.Checksum, item.Size), replaced.Size+item.Size
 	}
+	e.includeIntent(&replaced)
 	return replaced
 }
 

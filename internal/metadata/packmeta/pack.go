@@ -50,7 +50,7 @@ func (t Tier) String() string {
 	return [TierCount]string{"writer", "minute", "hour", "final", "manifest", "usage", "deletion", "key"}[t]
 }
 
-// Pack describes one immutable object: a concatenation of segments and quarantined records.
+// Pack describes one immutable object: a concatenation of segments and quarantined records, which an [Intent] may follow.
 //
 // Segments should be in the order of [Stream.Compare], so that compaction reads a range of tenants with one request.
 type Pack struct {

@@ -32,7 +32,7 @@ type Deletions []Deletion
 func NewDeletions(entries []packmeta.Entry) (deletions Deletions) {
 	for _, entry := range entries {
 		deletions = append(deletions, Deletion{
-			Object: entry.Object, Locations: entry.Locations, Size: entry.Size, Checksum: entry.Segments[0].Checksum, Table: entry.Segments[0].Table,
+			Object: entry.Object, Locations: entry.Locations, Size: entry.Segments[0].Size, Checksum: entry.Segments[0].Checksum, Table: entry.Segments[0].Table,
 			Revision: entry.Revision, MinTime: entry.Deletion.MinTime, MaxTime: entry.Deletion.MaxTime,
 		})
 	}

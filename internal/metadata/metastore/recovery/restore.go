@@ -60,6 +60,20 @@ func (c Store) UnsealRestoredEntries(ctx context.Context, manifest packmeta.Entr
 	return c.swapRestoredEntries(ctx, swap, schema.EntryPrefix+manifest.Object)
 }
 
+// AddRestoredDeletion adds the entry of a deletion during an unfinished restore, unless the entries have changed since snapshot. It returns
+// the next snapshot.
+func (c Store) AddRestoredDeletion(ctx context.Context, deletion *packmeta.Pack, snapshot int64) (int64, error) {
+	return c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.EntryHeadKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+		if current[schema.RestoreKey] == nil {
+			return nil, errRestoreFinished
+		}
+		if current[schema.EntryHeadKey].GetModRevision() > snapshot {
+			return nil, fmt.Errorf("%w: the entries have changed since snapshot %d; stop the writers and the catalogs, and repeat the command", metaapi.ErrConflict, snapshot)
+		}
+		return schema.BuildSwapOps(&packmeta.Swap{Add: []*packmeta.Pack{deletion}})
+	})
+}
+
 // swapRestoredEntries applies swap to the current entries, unless one of requiredKeys does not exist.
 func (c Store) swapRestoredEntries(ctx context.Context, swap packmeta.Swap, requiredKeys ...string) error {
 	_, err := c.etcd.UpdateKeys(ctx, append(requiredKeys, schema.RestoreKey, schema.EntrySwapKey), func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
