@@ -559,8 +559,8 @@ paths:
       description: |
         Counters restart with their node, and count a retry again; /v1/usage/history has exact counts. lag_bytes includes other tenants' records in a shared
         partition.
-        A key that is limited to some tables sees only those tables, but the counters cover the whole tenant. Each gateway takes 50 requests per second from a
-        tenant for usage, dashboards and alerts together.
+        A key that is limited to some tables sees only those tables. The counters cover the whole tenant, so it gets zeros and usage_withheld.
+        Each gateway takes 50 requests per second from a tenant for usage, dashboards and alerts together.
       tags: [query]
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TenantStatus"}}}}
@@ -1915,6 +1915,7 @@ components:
       required: [id, limits, usage, shard, lag_bytes]
       properties:
         unreachable_gateways: {type: array, items: {type: string}, description: The gateways that are missing from usage.}
+        usage_withheld: {type: boolean, description: "The key is limited to some tables, so usage and lag_bytes are zero."}
         suspended: {type: boolean}
         id: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}

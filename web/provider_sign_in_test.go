@@ -60,6 +60,16 @@ func TestProviderSignIn(t *testing.T) {
 	require.NoError(t, user.CallJSON(t.Context(), http.MethodPut, "/v1/alerts/errors", map[string]string{"title": "Errors", "sql": "SELECT count(*) FROM logs HAVING count(*) > 0"}, &alert))
 	require.Equal(t, "ada@example.com (17)", alert["updated_by"])
 
+	// After a token is refused, only its own user returns to the view.
+	for _, test := range []struct{ email, expectedQuery string }{{"ada@example.com", "kept"}, {"bob@example.com", ""}} {
+		evaluateJS[string](p, "localStorage['zorvane.key'] = 'expired'")
+		p.typeKeys("r")
+		provider.QueueUser(&mockoidc.MockUser{Subject: "17", Email: test.email, Groups: []string{"zorvane:globex:admin"}})
+		p.clickText("button", "Use single sign-on")
+		p.waitForText(".empty", "No logs match")
+		require.Equal(t, test.expectedQuery, p.getQuery(), test.email)
+	}
+
 	p.loadRoute("cluster")
 	queueUser("zorvane:_staff:viewer")
 	p.clickText("button", "Use single sign-on")

@@ -101,6 +101,8 @@ type TenantStatus struct {
 	// UnreachableGateways names the gateways that are missing from Usage, because they are down, stopped or did not answer.
 	// In a ClusterStatus it is empty, and that has the list.
 	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
+	// IsUsageWithheld reports that Usage and LagBytes are zero, because they cover all tables and the API key is limited to some.
+	IsUsageWithheld bool `json:"usage_withheld,omitempty"`
 }
 
 // Identity names the tenant of an API key.

@@ -17,12 +17,14 @@ import { createSignalSource } from './lib/schedule.js';
 import {
   clearCredentials,
   getCredential,
+  getSessionId,
   getSetting,
   getTenantId,
-  setCredential,
+  removeCredential,
   setSetting,
   watchCredentials,
 } from './lib/session.js';
+import { resetTables } from './lib/tables.js';
 import { setUtc } from './lib/time.js';
 import { clearForeignHistoryEntry, clearViews, formatLastView, markHistoryEntry, recordView } from './lib/views.js';
 import { mountSearch } from './search/page.js';
@@ -55,7 +57,7 @@ const applicationSignal = new AbortController().signal;
 const renewPageSignal = createSignalSource(applicationSignal);
 /** @type {{path: string, page: ReturnType<MountPage>} | undefined} */
 let mounted;
-let shownTenantId = getTenantId();
+let shownSessionId = getSessionId();
 let pendingRedirect = takeRedirect();
 
 function isDark() {
@@ -98,15 +100,16 @@ function renderHeader(activeName) {
   ]);
 }
 
-/** Leaves nothing of the previous tenant after a sign-out, or a sign-in to another tenant. */
-function discardPreviousTenant() {
-  if (shownTenantId !== getTenantId()) {
-    shownTenantId = getTenantId();
+/** Leaves nothing of the previous session after a sign-out, or a sign-in with another key. */
+function discardPreviousSession() {
+  if (shownSessionId !== getSessionId()) {
+    shownSessionId = getSessionId();
     renewPageSignal(); // The mounted page saves its draft as it ends.
     mounted = undefined;
     clearViews();
+    resetTables();
   }
-  clearForeignHistoryEntry(shownTenantId);
+  clearForeignHistoryEntry(shownSessionId);
 }
 
 /** @param {string} [signInMessage] Why a sign-in is needed again. */
@@ -115,12 +118,12 @@ function renderRoute(signInMessage) {
   // The key of a sign-in link leaves the address bar before anything can copy it.
   if (linkKey !== undefined) history.replaceState(null, '', formatChangedRoute({ key: '' }));
   for (const dialog of document.querySelectorAll('dialog')) dialog.close();
-  discardPreviousTenant();
+  discardPreviousSession();
   const route = getRoute();
   const path = `${route.page}/${route.id}`;
   const page = pages.find(({ name }) => name === route.page) ?? pages[0];
   const isNewKey = linkKey && linkKey !== getCredential('key');
-  if (getCredential('key') && !isNewKey) markHistoryEntry(getTenantId());
+  if (getCredential('key') && !isNewKey) markHistoryEntry(shownSessionId);
   recordView(route);
   renderHeader(page.name);
   if (!linkKey && mounted?.path === path && mounted.page) {
@@ -151,7 +154,7 @@ function remountPage(signInMessage) {
 }
 
 apiEvents.addEventListener('unauthenticated', (event) => {
-  setCredential(/** @type {CustomEvent<CredentialKind>} */ (event).detail, '');
+  removeCredential(/** @type {CustomEvent<CredentialKind>} */ (event).detail);
   remountPage('the stored credential is no longer valid');
 });
 // An action that throws, such as a zoom of an invalid time range, must not fail silently.

@@ -102,7 +102,12 @@ func (a *API) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.Tenan
 func (a *API) ServeUsage(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	owner := *caller.Tenant
 	owner.Limits = caller.GetVisibleLimits()
-	return a.writeUsage(w, r, &owner)
+	if len(caller.AllowedTables) == 0 {
+		return a.writeUsage(w, r, &owner)
+	}
+	status := a.buildTenantStatus(&owner, api.Usage{})
+	status.IsUsageWithheld = true
+	return httpapi.WriteJSON(w, http.StatusOK, status)
 }
 
 func (a *API) writeUsage(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {

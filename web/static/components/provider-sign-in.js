@@ -3,7 +3,7 @@
 /** @import { CredentialKind } from '../lib/session.js' */
 import { requestJson } from '../lib/api.js';
 import { createButton, createElement, setChildren } from '../lib/dom.js';
-import { setCredential, setSetting } from '../lib/session.js';
+import { setCredential } from '../lib/session.js';
 
 /** @typedef {{tenant?: string, role: string, token: string}} Session */
 
@@ -19,7 +19,8 @@ async function startSignIn(kind) {
     body: { redirect_uri: getRedirectUri() },
     secret: '',
   });
-  sessionStorage.setItem(attemptItemName, JSON.stringify({ state, verifier, kind, fragment: location.hash }));
+  const attempt = { state, verifier, kind, fragment: location.hash, historyState: history.state };
+  sessionStorage.setItem(attemptItemName, JSON.stringify(attempt));
   location.assign(url);
 }
 
@@ -28,10 +29,11 @@ async function startSignIn(kind) {
 export function takeRedirect() {
   const parameters = new URLSearchParams(location.search);
   if (!parameters.has('state')) return undefined;
-  /** @type {{state?: string, verifier?: string, kind?: CredentialKind, fragment?: string}} */
+  /** @type {{state?: string, verifier?: string, kind?: CredentialKind, fragment?: string, historyState?: unknown}} */
   const attempt = JSON.parse(sessionStorage.getItem(attemptItemName) ?? '{}');
   sessionStorage.removeItem(attemptItemName);
-  history.replaceState(null, '', getRedirectUri() + (attempt.fragment ?? ''));
+  // The state names the session of the view, so that another user does not get it.
+  history.replaceState(attempt.historyState, '', getRedirectUri() + (attempt.fragment ?? ''));
   return { parameters, attempt };
 }
 
@@ -56,8 +58,7 @@ export function createProviderSignIn({ kind, redirect, onSignIn, onError }) {
     const { user, tenants, staff } = await finishSignIn(completed);
     /** @param {Session} session */
     function useSession({ tenant, role, token }) {
-      setCredential(kind, token, tenant, role === 'viewer');
-      if (kind === 'key') setSetting('user', `${user}, ${role}`);
+      setCredential(kind, token, tenant, role === 'viewer', `${user}, ${role}`);
       onSignIn();
     }
     const sessions = kind === 'key' ? tenants : staff ? [staff] : [];

@@ -1,15 +1,10 @@
 import { requestJson } from '../lib/api.js';
 import { createElement, createSelect, setChildren } from '../lib/dom.js';
-import { getCredential } from '../lib/session.js';
-import { resetTables, setTables, tables } from '../lib/tables.js';
-
-let loadedKey = '';
+import { setTables, tables } from '../lib/tables.js';
 
 /** Updates the list of tables. After a failure it keeps the last one of this key, and a query reports what is wrong.
  * @param {AbortSignal} signal */
 export async function loadTables(signal) {
-  if (loadedKey !== getCredential('key')) resetTables();
-  loadedKey = getCredential('key');
   /** @type {{tables: {name: string}[]} | undefined} */
   const reply = await requestJson('GET', 'v1/tables', { signal }).catch(() => undefined);
   if (reply) setTables(reply.tables.map(({ name }) => name));

@@ -13,18 +13,40 @@ export function getCredential(kind) {
   return kind === 'admin' ? (sessionStorage.getItem(getAdminItemName()) ?? '') : getSetting('key');
 }
 
-/** @param {CredentialKind} kind @param {string} secret The empty string removes the credential. @param {string} [tenantId]
- * @param {boolean} [isReadOnly] */
-export function setCredential(kind, secret, tenantId = getTenantId(), isReadOnly = false) {
+function generateRandomId() {
+  return crypto.getRandomValues(new Uint32Array(2)).join('-');
+}
+
+/** Starts a session, unless the same user of the provider signs in to the same tenant again.
+ * @param {CredentialKind} kind @param {string} secret @param {string} [tenantId] @param {boolean} [isReadOnly]
+ * @param {string} [user] The name and the role of a user of the provider. */
+export function setCredential(kind, secret, tenantId = '', isReadOnly = false, user = '') {
   if (kind === 'admin') {
     sessionStorage.setItem(getAdminItemName(), secret);
     return;
   }
   setSetting('dashboards', '');
+  if (!user || user !== getSetting('user') || tenantId !== getTenantId()) setSetting('session', secret && generateRandomId());
   setSetting('tenant', tenantId);
-  setSetting('user', '');
+  setSetting('user', user);
   setSetting('read-only', isReadOnly ? '1' : '');
   localStorage.setItem('zorvane.key', secret);
+}
+
+/** Removes a credential that the gateway has refused. Its session lasts until the next sign-in. @param {CredentialKind} kind */
+export function removeCredential(kind) {
+  if (kind === 'admin') {
+    sessionStorage.removeItem(getAdminItemName());
+    return;
+  }
+  setSetting('dashboards', '');
+  localStorage.setItem('zorvane.key', '');
+}
+
+/** Identifies who may see the queries and drafts in this browser. It is empty after a sign-out. A sign-in of the previous release stored
+ * only its tenant. */
+export function getSessionId() {
+  return getSetting('session') || getTenantId();
 }
 
 /** Reports whether the API key had the scope to change dashboards at its sign-in. The gateway decides in any case. */
@@ -35,8 +57,8 @@ export function canEditDashboards() {
 /** Removes the credentials of all tabs. */
 export function clearCredentials() {
   sessionStorage.clear();
-  setCredential('key', '', '');
-  localStorage.setItem('zorvane.sign-out', `.${crypto.getRandomValues(new Uint32Array(1))[0]}`);
+  setCredential('key', '');
+  localStorage.setItem('zorvane.sign-out', `.${generateRandomId()}`);
 }
 
 /** Returns the tenant of the last sign-in, also after its key was refused, or the empty string after a sign-out. */

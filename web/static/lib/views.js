@@ -1,4 +1,4 @@
-// What the search page, the trace list and the service map keep while another page is open. It belongs to one tenant, as does each history entry.
+// What the search page, the trace list and the service map keep while another page is open. It belongs to one session, as does each history entry.
 
 /** @import { Route } from './route.js' */
 import { formatRoute, getRoute } from './route.js';
@@ -21,16 +21,16 @@ export function clearViews() {
   drafts.clear();
 }
 
-/** Removes the ID and the parameters from the address if they were shown to another tenant.
- * @param {string} tenantId The empty string after a sign-out. */
-export function clearForeignHistoryEntry(tenantId) {
-  if (history.state?.tenantId && history.state.tenantId !== tenantId)
-    history.replaceState(null, '', formatRoute(getRoute().page));
+/** Removes the ID and the parameters from the address if they were shown in another session.
+ * @param {string} sessionId The empty string after a sign-out. */
+export function clearForeignHistoryEntry(sessionId) {
+  const entrySessionId = history.state?.sessionId ?? history.state?.tenantId; // The previous release wrote tenantId.
+  if (entrySessionId && entrySessionId !== sessionId) history.replaceState(null, '', formatRoute(getRoute().page));
 }
 
-/** Marks the current history entry as shown to a tenant. @param {string} tenantId */
-export function markHistoryEntry(tenantId) {
-  history.replaceState({ ...history.state, tenantId }, '');
+/** Marks the current history entry as shown in a session. @param {string} sessionId */
+export function markHistoryEntry(sessionId) {
+  history.replaceState({ ...history.state, sessionId }, '');
 }
 
 /** @param {Route} route */

@@ -12,9 +12,10 @@ import { formatTime } from '../lib/time.js';
  *   accepted_bytes: number, invalid_requests: number, unavailable_requests: number, queries: number,
  *   waiting_requests: number, throttles: Record<string, number> | null,
  *   deduplication?: {none: number, request: number, events: number}, omitted_event_keys?: number}} Usage */
-/** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number} & Record<string, number | string | boolean>} Limits */
+/** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number,
+ *   tables?: Record<string, {retention: string}>}} Limits */
 /** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null},
- *   unreachable_gateways?: string[], suspended?: boolean}} TenantStatus */
+ *   unreachable_gateways?: string[], suspended?: boolean, usage_withheld?: boolean}} TenantStatus */
 
 export const pollIntervalMs = 2000;
 // A gateway waits a second for each of several rounds of calls to other nodes.

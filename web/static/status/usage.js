@@ -33,7 +33,7 @@ function createPairTable(nameTitle, valueTitle) {
         isNumeric(value) ? (name.includes('bytes') ? formatBytes(Number(value)) : formatCount(value)) : String(value),
     },
   ];
-  return createTable(columns);
+  return createTable(columns, [], ([name]) => name);
 }
 
 /** Compares a rate with its limit. The rate is that of the last seconds, which is zero between bursts, so refusals take precedence.
@@ -95,6 +95,8 @@ export function mountUsage(container, _route, signal) {
   const shard = createElement('span', 'muted');
   const chart = createChart(signal);
   const [requestTable, limitTable] = [createPairTable('Outcome', 'Requests'), createPairTable('Limit', 'Value')];
+  const rateCard = createCard('Admitted events since this page opened', chart.element);
+  const requestCard = createCard('Requests', requestTable.element);
   /** @type {Map<number, number>} */
   const points = new Map();
 
@@ -114,12 +116,18 @@ export function mountUsage(container, _route, signal) {
     });
     setChildren(notice, [
       tenant.suspended && createElement('div', 'notice error', 'This tenant is suspended: its ingest and queries are refused.'),
+      tenant.usage_withheld &&
+        createElement('div', 'notice', 'Live counts cover all tables, so a key that is limited to some does not get them.'),
       createMissingGatewayNotice(tenant.unreachable_gateways),
       ...createDeduplicationNotices(usage),
     ]);
+    for (const part of [tiles, rateCard, requestCard]) part.hidden = Boolean(tenant.usage_withheld);
     setChildren(tiles, createTiles(tenant, trackThrottles(tenant)));
     shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
-    limitTable.setRows(Object.entries(tenant.limits));
+    const { tables = {}, ...limits } = tenant.limits;
+    /** @type {[string, string][]} */
+    const retentions = Object.entries(tables).map(([name, { retention }]) => [`retention of ${name}`, retention]);
+    limitTable.setRows([...Object.entries(limits), ...retentions]);
     requestTable.setRows(
       Object.entries({
         'Ingest accepted': usage.accepted_requests,
@@ -152,14 +160,9 @@ export function mountUsage(container, _route, signal) {
       [
         notice,
         tiles,
-        createCard('Admitted events since this page opened', chart.element),
+        rateCard,
         createUsageHistoryCard(false, signal),
-        createElement(
-          'div',
-          'two-columns',
-          createCard('Requests', requestTable.element),
-          createCard('Limits', limitTable.element),
-        ),
+        createElement('div', 'two-columns', requestCard, createCard('Limits', limitTable.element)),
       ],
       showUsage,
       signal,
