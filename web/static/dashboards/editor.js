@@ -17,10 +17,10 @@ import {
 import { formatRoute, navigateTo } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
 import { tables } from '../lib/tables.js';
-import { convertToBounds, parseDuration, resolveRange } from '../lib/time.js';
+import { convertToBounds, getTrailingDuration, parseDuration } from '../lib/time.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
-import { runStatement } from '../search/run.js';
+import { resolveAlignedRange, runStatement } from '../search/run.js';
 import { getSqlTable } from '../search/statement.js';
 import { listComparisonChoices } from './comparison.js';
 import { createPanel, panelTypes } from './panel.js';
@@ -105,7 +105,7 @@ async function checkStatement(sql, endMs, signal, parameters) {
 export function openPanelEditor(panel, range, onSave, { extraControl, storedSql, parameters } = {}) {
   const controller = new AbortController();
   const renewPreviewSignal = createSignalSource(controller.signal);
-  const interval = resolveRange(range);
+  const interval = resolveAlignedRange(range);
   const titleInput = createElement('input', { name: 'title', value: panel.title, required: true });
   const unitInput = createElement('input', { name: 'unit', value: panel.unit ?? '', placeholder: 'ms, bytes, %' });
   const typeSelect = createSelect('Type', panelTypes, panelTypes.find(([type]) => type === panel.type)?.[0] ?? 'table');
@@ -185,6 +185,7 @@ export async function openAddToDashboard(panel, range) {
     /** @type {[string, string][]} */
     const options = dashboards.map(({ id, title }) => [id, title]);
     const select = createSelect('Dashboard', [...options, ['', 'New dashboard']], dashboards[0]?.id ?? '');
+    const duration = getTrailingDuration(range);
     const insertDashboard = createDashboardInserter();
     const panelInserters = new Map(dashboards.map(({ id }) => [id, createPanelInserter()]));
     /** @param {Panel} edited */
@@ -192,8 +193,9 @@ export async function openAddToDashboard(panel, range) {
       let id = select.value;
       const insertPanel = panelInserters.get(id);
       if (insertPanel) await updateDashboard(id, ({ panels }) => ({ panels: insertPanel(panels, edited) }));
-      else id = await insertDashboard({ title: edited.title, panels: [edited] });
-      navigateTo(formatRoute('dashboards', id));
+      else id = await insertDashboard({ title: edited.title, panels: [edited], ...(duration && { range: duration }) });
+      // A dashboard cannot store an absolute range, so a new one is only opened with it.
+      navigateTo(formatRoute('dashboards', id, insertPanel || duration ? {} : range));
     }
     openPanelEditor(panel, range, savePanel, { extraControl: createLabel('Dashboard', select) });
   } catch (error) {

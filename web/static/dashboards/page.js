@@ -1,6 +1,6 @@
 /** @import { Caveat } from '../components/caveats.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
-/** @import { TimeRange } from '../lib/time.js' */
+/** @import { Interval, TimeRange } from '../lib/time.js' */
 /** @import { Parameters } from '../search/run.js' */
 /** @import { Dashboard, Panel } from './store.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
@@ -21,14 +21,14 @@ import { copyLink, formatRoute, getRouteRange, navigateTo, updateParameters } fr
 import { createSignalSource, runPeriodically, waitFor } from '../lib/schedule.js';
 import { canEditDashboards } from '../lib/session.js';
 import { tables } from '../lib/tables.js';
-import { formatTime, parseDuration } from '../lib/time.js';
+import { convertToRange, formatRange, formatTime, getRelativeStart, parseDuration } from '../lib/time.js';
 import { resolveAlignedRange } from '../search/run.js';
 import { buildCountSql, inlineParameters } from '../search/statement.js';
 import { listComparisonChoices } from './comparison.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
 import { createPanel } from './panel.js';
 import { createPanelInserter, deleteDashboard, findPanel, listDashboards, updateDashboard } from './store.js';
-import { createVariableControl, getParameters, resolveVariables } from './variables.js';
+import { createVariableControl, getParameters, pinFirstChoices, resolveVariables } from './variables.js';
 
 const reloadIntervalMs = 5000;
 const maxRefreshSeconds = 86_400;
@@ -45,8 +45,9 @@ function reportFailure(promise) {
   promise.catch((error) => showToast(getErrorMessage(error)));
 }
 
-/** @param {Dashboard} dashboard @param {number} index @param {TimeRange} range @param {Parameters} parameters */
-function createPanelButtons(dashboard, index, range, parameters) {
+/** @param {Dashboard} dashboard @param {number} index @param {TimeRange} range @param {Parameters} parameters
+ * @param {() => Interval | undefined} getShownInterval */
+function createPanelButtons(dashboard, index, range, parameters, getShownInterval) {
   const panel = dashboard.panels[index];
   const conflictMessage = `panel "${panel.title}" was changed or deleted elsewhere`;
 
@@ -84,9 +85,12 @@ function createPanelButtons(dashboard, index, range, parameters) {
     );
   }
 
-  const searchButton = createIconButton('↗', 'Open in search', () =>
-    navigateTo(formatRoute('search', '', { q: inlineParameters(panel.sql, parameters), ...range })),
-  );
+  function openInSearch() {
+    const shownRange = convertToRange(getShownInterval() ?? resolveAlignedRange(range));
+    navigateTo(formatRoute('search', '', { q: inlineParameters(panel.sql, parameters), ...shownRange }));
+  }
+
+  const searchButton = createIconButton('↗', 'Open in search', openInSearch);
   if (!canEditDashboards()) return [searchButton];
   return [
     searchButton,
@@ -120,6 +124,8 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
   const variables = dashboard.variables
     ? await resolveVariables(dashboard.variables, route, resolveAlignedRange(range), signal)
     : [];
+  signal.throwIfAborted();
+  pinFirstChoices(variables);
   const parameters = getParameters(variables);
   const requestedOffset = route.parameters.compare ?? dashboard.compare ?? '';
   const offset = parseDuration(requestedOffset) > 0 ? requestedOffset : '';
@@ -129,16 +135,19 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
   const timePicker = createTimePicker(updateParameters, signal);
   const refreshSelect = createRefreshSelect(refreshSeconds);
   const updatedAt = createElement('span', 'muted grow');
+  const shownRange = createElement('span', { class: 'muted shown-range', title: 'The time range of the panels' });
   const notice = createElement('div');
+  /** @type {ReturnType<typeof createPanel>[]} */
   const panels = dashboard.panels.map((panel, index) =>
     createPanel(panel, {
       signal,
       parameters,
       offset,
       onZoom: (interval) => zoomTo(interval, updateParameters),
-      buttons: createPanelButtons(dashboard, index, range, parameters),
+      buttons: createPanelButtons(dashboard, index, range, parameters, () => panels[index].getShownInterval()),
     }),
   );
+  const panelGrid = createElement('div', 'panels', ...panels.map(({ element }) => element));
   /** @type {Set<object>} */
   const runningPanels = new Set();
 
@@ -147,8 +156,22 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
     return panels.flatMap((panel) => panel.getShownResult() ?? []).sort((a, b) => a.loadedAtMs - b.loadedAtMs);
   }
 
+  function getShownInterval() {
+    return listShownResults().at(-1)?.interval ?? resolveAlignedRange(range);
+  }
+
+  /** The page stays on the screen while the one that replaces it loads. */
+  function markReplaced() {
+    for (const panel of panels) panel.markOutdated('this result is for the previous selection, and the new one is loading');
+    panelGrid.classList.add('outdated');
+  }
+
   function showRefreshStatus() {
+    if (signal.aborted) return;
     const results = listShownResults();
+    // The picker shows an absolute range in full.
+    if (!range.to || getRelativeStart(range))
+      shownRange.textContent = formatRange(convertToRange(getShownInterval())).replace(/\.\d+$/, '');
     updatedAt.textContent = results.length > 0 ? `Refreshed at ${formatTime(results[0].loadedAtMs).slice(11, 19)}` : '';
     const reasons = new Set(results.map(({ outdatedReason }) => outdatedReason).filter(Boolean));
     const messages = [...reasons].map((reason) => `Some panels show an earlier result: ${reason}.`);
@@ -178,7 +201,7 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
   }
 
   function copyShownLink() {
-    copyLink(listShownResults().at(-1)?.interval ?? resolveAlignedRange(range));
+    copyLink(getShownInterval());
   }
 
   function addPanel() {
@@ -194,6 +217,7 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
 
   document.title = `${formatValue(dashboard.title, 60)} · Zorvane`;
   timePicker.setRange(range);
+  signal.addEventListener('abort', markReplaced);
   refreshSelect.addEventListener('change', () => updateParameters({ refresh: refreshSelect.value }));
   compareSelect.addEventListener('change', () => updateParameters({ compare: compareSelect.value }));
   bindShortcuts({ r: () => updateParameters({}), s: copyShownLink }, signal);
@@ -203,6 +227,7 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
       'toolbar',
       createElement('h1', '', formatValue(dashboard.title, 100)),
       updatedAt,
+      shownRange,
       timePicker.element,
       compareSelect,
       refreshSelect,
@@ -217,14 +242,15 @@ async function showDashboard(container, dashboard, staleReason, route, signal) {
     createElement(
       'div',
       'page-body',
-      variables.length > 0 && createElement('div', 'row variables', ...variables.map(createVariableControl)),
+      variables.length > 0 &&
+        createElement('div', 'row variables', ...variables.map((resolved) => createVariableControl(resolved, variables))),
       notice,
       panels.length === 0 &&
         createEmptyState(
           'This dashboard has no panels',
           canEditDashboards() && createButton('Add a panel', addPanel, { class: 'primary' }),
         ),
-      createElement('div', 'panels', ...panels.map(({ element }) => element)),
+      panelGrid,
     ),
   ]);
   runPeriodically(() => reportErrors(notice, signal, refreshPanels), refreshSeconds * 1000, signal);

@@ -17,6 +17,7 @@ import { getResultEvents } from '../lib/event.js';
 import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric, spellsNumber } from '../lib/json.js';
 import { extractSeries, listValueIndexes } from '../lib/series.js';
+import { shiftCurrentTime } from '../lib/sql.js';
 import { formatTime, parseDuration } from '../lib/time.js';
 import { getBucketMs, runStatement } from '../search/run.js';
 import { addEarlierColumns, describeOffset, formatChange, listEarlierSeries, matchEarlierRows } from './comparison.js';
@@ -44,11 +45,10 @@ function formatStat(value, unit) {
   return isMeasurement ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
 }
 
-/** The other columns are the value's label.
- * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit @param {Comparison} [comparison] */
-function createTopList(result, valueIndex, unit, comparison) {
-  const { columns, rows, annotations } = result;
-  const earlierRows = comparison && matchEarlierRows(result, comparison);
+/** The other columns are the value's label. A row without a value exists only in the earlier result.
+ * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit
+ * @param {(Value[] | undefined)[]} [earlierRows] @param {string} [earlierLabel] */
+function createTopList({ columns, rows, annotations }, valueIndex, unit, earlierRows, earlierLabel) {
   const visible = rows.slice(0, maxListRowCount);
   const maximum = Math.max(...visible.map((row) => Number(row[valueIndex])));
   const labelNames = columns.toSpliced(valueIndex, 1);
@@ -62,13 +62,18 @@ function createTopList(result, valueIndex, unit, comparison) {
           ? renderValue(labelNames[0], labels[0], annotations?.[index])
           : labels.map((part) => formatValue(part)).join(' · ');
       const value = Number(row[valueIndex]);
-      const cell = createElement('span', { title: convertToText(row[valueIndex]) }, formatMeasurement(value, unit));
+      const isEnded = row[valueIndex] === null;
+      const cell = createElement(
+        'span',
+        { title: convertToText(row[valueIndex]) },
+        isEnded ? '–' : formatMeasurement(value, unit),
+      );
       const earlier = earlierRows?.[index]?.[valueIndex];
-      const title = `${formatValue(earlier ?? 'Not listed')} ${comparison?.label}`;
-      // A missing row may only lie beyond the statement's LIMIT.
-      const change =
-        earlierRows &&
-        createElement('span', { class: 'muted change', title }, earlier === undefined ? '–' : formatChange(value, earlier));
+      const title = `${formatValue(earlier ?? 'Not listed')} ${earlierLabel}`;
+      // A row that either result lacks may only lie beyond the statement's LIMIT, so it has no relative change.
+      let changeText = earlier === undefined ? '–' : formatChange(value, earlier);
+      if (isEnded) changeText = `was ${formatStat(earlier, unit)}`;
+      const change = earlierRows && createElement('span', { class: 'muted change', title }, changeText);
       return setMeter(createElement('div', 'top-value', createElement('span', 'name', label), cell, change), value / maximum);
     }),
   );
@@ -106,17 +111,20 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   /** outdatedReason is set once a later refresh has failed or is overdue.
    * @type {{stats: Stats, interval: Interval, loadedAtMs: number, outdatedReason?: string} | undefined} */
   let shownResult;
+  /** Unlike shownResult, it is also set for a partial result. @type {Interval | undefined} */
+  let shownInterval;
 
   /** @param {StatementResult} result @param {Interval} interval @param {Comparison} [comparison] @returns {HTMLElement[]} */
   function renderResult(result, interval, comparison) {
-    if (result.rows.length === 0) return [createEmptyState('No data')];
-    const valueIndex = listValueIndexes(result).at(-1);
+    if (result.rows.length === 0 && !comparison?.result.rows.length) return [createEmptyState('No data')];
+    const match = comparison && matchEarlierRows(result, comparison);
+    const valueIndex = (match?.valueIndexes ?? listValueIndexes(result)).at(-1);
     if (type === 'stat') {
       const statIndex = result.columns.findLastIndex((_, index) => !result.keyIndexes.includes(index));
-      const value = result.rows[0].at(statIndex);
+      const value = result.rows.at(0)?.at(statIndex);
       const children = [createElement('div', { class: 'stat-value', title: formatValue(value) }, formatStat(value, unit))];
       if (comparison) {
-        const earlier = (matchEarlierRows(result, comparison) ?? comparison.result.rows)[0]?.at(statIndex);
+        const earlier = (result.rows.length > 0 && match ? match.earlierRows : comparison.result.rows)[0]?.at(statIndex);
         const text = [formatChange(value, earlier), `${formatStat(earlier, unit)} ${comparison.label}`]
           .filter(Boolean)
           .join(' · ');
@@ -125,19 +133,28 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
       return [...children, ...createTruncationNote(1, result)];
     }
     if (type === 'line' || type === 'bar') {
-      const plot = extractSeries(result, getBucketMs(interval));
-      if (plot) {
-        const earlierSeries = comparison && listEarlierSeries(plot.series, comparison, getBucketMs(interval), type === 'bar');
-        chart.setData({ type, unit, interval, earlierSeries, ...plot });
-        const note = earlierSeries?.length ? `dashed: ${comparison?.label}` : `no data ${comparison?.label}`;
-        const seriesLegend = createSeriesLegend(plot);
+      const stepMs = getBucketMs(interval);
+      const plot = extractSeries(result, stepMs);
+      const earlier = plot && comparison && listEarlierSeries(plot, comparison, stepMs, type === 'bar');
+      if (plot && (result.rows.length > 0 || earlier?.earlierSeries.length)) {
+        chart.setData({ type, unit, interval, earlierSeries: earlier?.earlierSeries, ...plot });
+        const note = earlier?.earlierSeries.length ? `dashed: ${comparison?.label}` : `no data ${comparison?.label}`;
+        const seriesLegend = createSeriesLegend({
+          ...plot,
+          series: [...plot.series, ...(earlier?.endedSeries ?? [])],
+          omittedCount: plot.omittedCount + (earlier?.omittedCount ?? 0),
+        });
         if (comparison) seriesLegend.append(createElement('span', 'faint', note));
         setChildren(legend, [seriesLegend]);
         return [chart.element, legend];
       }
     }
-    if (type === 'top' && valueIndex !== undefined && result.rows.every((row) => row[valueIndex] !== null))
-      return [createTopList(result, valueIndex, unit, comparison), ...createTruncationNote(maxListRowCount, result)];
+    const listed = { ...result, rows: match?.rows ?? result.rows };
+    if (listed.rows.length === 0) return [createEmptyState('No data')];
+    if (type === 'top' && valueIndex !== undefined && result.rows.every((row) => row[valueIndex] !== null)) {
+      const topList = createTopList(listed, valueIndex, unit, match?.earlierRows, comparison?.label);
+      return [topList, ...createTruncationNote(maxListRowCount, listed)];
+    }
     const events = getResultEvents(result);
     if (events) {
       const list = createEventList({ columns: ['service'] });
@@ -154,6 +171,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   /** @param {StatementResult} result @param {Interval} interval @param {Comparison} [comparison] */
   function showResult(result, interval, comparison) {
     const children = renderResult(result, interval, comparison);
+    shownInterval = interval;
     const scrollTop = body.firstElementChild?.scrollTop ?? 0;
     if (children[0] !== body.firstElementChild) setChildren(body, children);
     children[0].scrollTop = scrollTop;
@@ -171,7 +189,11 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     const [offsetMs, label] = [parseDuration(offset), describeOffset(offset)];
     try {
       const earlierInterval = { startMs: startMs - offsetMs, endMs: endMs - offsetMs };
-      return { result: await runStatement(sql, earlierInterval, signal, undefined, parameters), offsetMs, label };
+      return {
+        result: await runStatement(shiftCurrentTime(sql, offsetMs), earlierInterval, signal, undefined, parameters),
+        offsetMs,
+        label,
+      };
     } catch (error) {
       return `The comparison with ${label} failed: ${getErrorMessage(error)}.`;
     }
@@ -190,6 +212,8 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   return {
     element,
     getShownResult: () => shownResult,
+    getShownInterval: () => shownInterval,
+    markOutdated,
     /** Keeps the error of an earlier refresh, which says more. */
     markOverdue: () => markOutdated(shownResult?.outdatedReason ?? 'the gateway has not answered the previous refresh yet'),
     /** Runs the query. After a temporary failure the last result stays, marked stale. @param {Interval} interval */
@@ -210,6 +234,8 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
           setChildren(status, [createElement('span', 'badge', 'paused while an event is open')]);
           return;
         }
+        // A column without an alias is named by its expression, which the shift of now() changes.
+        if (typeof comparison === 'object') comparison.result.columns = result.columns;
         showResult(result, interval, typeof comparison === 'string' ? undefined : comparison);
         const caveats = listCaveats(result);
         if (typeof comparison === 'string') caveats.push({ kind: 'warning', message: comparison });
@@ -221,7 +247,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
         if (shownResult && error instanceof ApiError && error.isRetryable) {
           markOutdated(getErrorMessage(error));
         } else {
-          shownResult = undefined;
+          shownResult = shownInterval = undefined;
           for (const part of [status, warnings]) part.replaceChildren();
           setChildren(body, [createErrorNotice(error, sql)]);
         }

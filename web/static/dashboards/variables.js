@@ -7,7 +7,7 @@
 import { getErrorMessage } from '../components/notice.js';
 import { createButton, createElement, createIconButton, createLabel, createSelect } from '../lib/dom.js';
 import { convertToText } from '../lib/json.js';
-import { updateParameters } from '../lib/route.js';
+import { formatChangedRoute, updateParameters } from '../lib/route.js';
 import { runStatement } from '../search/run.js';
 
 const maxChoiceCount = 1000;
@@ -28,15 +28,15 @@ function encodeChoice(choice) {
   return choice && decodeChoice(choice) === choice ? choice : JSON.stringify(choice);
 }
 
-/** error is set if the query of the choices has failed.
- * @typedef {{variable: Variable, value: string | null, choices: string[], error?: string}} ResolvedVariable */
+/** error is set if the query of the choices has failed. isFirstChoice is set if the value is only the first row of that query.
+ * @typedef {{variable: Variable, value: string | null, choices: string[], error?: string, isFirstChoice: boolean}} ResolvedVariable */
 
 /** @param {ResolvedVariable[]} resolved @returns {Parameters} */
 export function getParameters(resolved) {
   return Object.fromEntries(resolved.map(({ variable, value }) => [variable.name, value]));
 }
 
-/** Returns each variable with its choices and its value: that of the route, its default, or its first choice. The query of
+/** Returns each variable with its choices and its value: that of the route, its default, or its pinned or first choice. The query of
  * its choices can use the variables before it.
  * @param {Variable[]} variables @param {Route} route @param {Interval} interval @param {AbortSignal} signal */
 export async function resolveVariables(variables, route, interval, signal) {
@@ -52,17 +52,40 @@ export async function resolveVariables(variables, route, interval, signal) {
       error = getErrorMessage(failure);
     }
     const chosen = decodeChoice(route.parameters[`var.${variable.name}`]);
-    const initial = variable.default || (variable.all ? null : (choices[0] ?? ''));
-    const value = chosen === undefined || (chosen === null && !variable.all) ? initial : chosen;
-    resolved.push({ variable, value, choices, error });
+    const pinned = decodeChoice(route.parameters[`initial.${variable.name}`]);
+    const initial = variable.default || (variable.all ? null : (pinned ?? choices[0] ?? ''));
+    const isChosen = chosen !== undefined && (chosen !== null || Boolean(variable.all));
+    const isFirstChoice = Boolean(variable.sql) && choices.length > 0 && !isChosen && !variable.default && !variable.all;
+    resolved.push({ variable, value: isChosen ? chosen : initial, choices, error, isFirstChoice });
   }
   return resolved;
 }
 
-/** Returns a menu, or a text box for a variable without choices or with too many. @param {ResolvedVariable} resolved */
-export function createVariableControl({ variable: { name, all, sql }, value, choices, error }) {
+/** Adds each first choice to the address, because the query of the choices may start with another one at a later time or in another range.
+ * @param {ResolvedVariable[]} resolved */
+export function pinFirstChoices(resolved) {
+  const entries = resolved.flatMap(({ variable, value, isFirstChoice }) =>
+    isFirstChoice ? [[`initial.${variable.name}`, encodeChoice(value)]] : [],
+  );
+  if (entries.length > 0) history.replaceState(history.state, '', formatChangedRoute(Object.fromEntries(entries)));
+}
+
+/** Returns name, and those of the variables whose choices depend on it. @param {string} name @param {ResolvedVariable[]} resolved */
+function listDependentNames(name, resolved) {
+  const names = [name];
+  for (const { variable } of resolved) {
+    const readNames = [...(variable.sql ?? '').matchAll(/\$(\w+)/g)].map((match) => match[1]);
+    if (readNames.some((readName) => names.includes(readName))) names.push(variable.name);
+  }
+  return names;
+}
+
+/** Returns a menu, or a text box for a variable without choices or with too many. @param {ResolvedVariable} resolved
+ * @param {ResolvedVariable[]} allResolved */
+export function createVariableControl({ variable: { name, all, sql }, value, choices, error }, allResolved) {
+  const unpinned = Object.fromEntries(listDependentNames(name, allResolved).map((dependent) => [`initial.${dependent}`, '']));
   /** @param {string | null} choice */
-  const choose = (choice) => updateParameters({ [`var.${name}`]: encodeChoice(choice) });
+  const choose = (choice) => updateParameters({ ...unpinned, [`var.${name}`]: encodeChoice(choice) });
   if ((!sql && choices.length === 0) || choices.length > maxChoiceCount || error) {
     const input = createElement('input', { 'aria-label': name, value: value ?? '', placeholder: all ? 'All' : '' });
     input.addEventListener('change', () => choose(input.value === '' && all ? null : input.value));

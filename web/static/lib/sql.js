@@ -386,3 +386,18 @@ export function hasIndependentRows(sql) {
   const hasKeyword = [...sql.matchAll(tokenPattern)].some(([text]) => /^(offset|over|join)$/i.test(text));
   return selects.length === 1 && !hasKeyword && !selects[0].from.some(({ text }) => text === ',');
 }
+
+/** Returns sql as it would have run offsetMs earlier: each expression for the current time or date is moved back.
+ * @param {string} sql @param {number} offsetMs */
+export function shiftCurrentTime(sql, offsetMs) {
+  const time = `(now() - INTERVAL '${offsetMs} milliseconds')`;
+  const tokens = flattenTokens(parseTokens(sql));
+  return tokens.reduceRight((shifted, { text, start, end }, index) => {
+    const next = tokens[index + 1];
+    const isCall = next?.text === '(' && next.children.length === 0;
+    const isKeyword = /^current_(timestamp|date)$/.test(text) && !['as', '.'].includes(tokens[index - 1]?.text);
+    if (!isKeyword && !(isCall && ['now', 'today'].includes(text))) return shifted;
+    const replacement = ['today', 'current_date'].includes(text) ? `CAST(${time} AS DATE)` : time;
+    return shifted.slice(0, start) + replacement + shifted.slice(isCall ? next.end : end);
+  }, sql);
+}

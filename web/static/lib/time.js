@@ -30,6 +30,16 @@ export function removeNowPrefix(text) {
   return text.replace(/^now\s*-\s*/, '');
 }
 
+/** Returns the duration by which range starts before now, or the empty string if it starts at a timestamp. @param {TimeRange} range */
+export function getRelativeStart({ from }) {
+  return parseDuration(removeNowPrefix(from)) > 0 ? removeNowPrefix(from) : '';
+}
+
+/** Returns the length of a range that moves with the clock and ends now, or else the empty string. @param {TimeRange} range */
+export function getTrailingDuration(range) {
+  return !range.to || range.to === 'now' ? getRelativeStart(range) : '';
+}
+
 /** Parses a duration before now, a time of today or a timestamp, which is in the display zone if it names none.
  * @param {string} text @param {number} nowMs */
 function parseBound(text, nowMs) {

@@ -2,15 +2,7 @@
 /** @import { Interval, TimeRange } from '../lib/time.js' */
 import { ApiError, runQuery } from '../lib/api.js';
 import { describeColumns, hasTimeCondition } from '../lib/sql.js';
-import {
-  chooseStepMs,
-  convertToBounds,
-  convertToRange,
-  formatRange,
-  parseDuration,
-  removeNowPrefix,
-  resolveRange,
-} from '../lib/time.js';
+import { chooseStepMs, convertToBounds, convertToRange, formatRange, getRelativeStart, resolveRange } from '../lib/time.js';
 import { expandInterval } from './statement.js';
 
 /** wholeInterval is the part of the range whose events had all become visible.
@@ -31,7 +23,7 @@ export function getBucketMs(interval) {
  * is whole, and the server can answer it from stored aggregates. @param {TimeRange} range */
 export function resolveAlignedRange(range, nowMs = Date.now()) {
   const interval = resolveRange(range, nowMs);
-  if (!parseDuration(removeNowPrefix(range.from))) return interval;
+  if (!getRelativeStart(range)) return interval;
   const bucketMs = getBucketMs(interval);
   return { ...interval, startMs: Math.floor(interval.startMs / bucketMs) * bucketMs };
 }

@@ -8,7 +8,7 @@ import { createElement, createForm, createIconButton, createLabel, openDialog, s
 import { formatValue } from '../lib/format.js';
 import { formatRoute } from '../lib/route.js';
 import { canEditDashboards } from '../lib/session.js';
-import { parseDuration, removeNowPrefix } from '../lib/time.js';
+import { getTrailingDuration } from '../lib/time.js';
 import { isSql } from './statement.js';
 
 /** @typedef {{id: string, title: string, table?: string, search?: string, sql?: string, range?: string, columns?: string[]}} SavedSearch */
@@ -60,11 +60,15 @@ export function openSavedSearches({ text, table, range, columns }) {
   }
 
   async function saveSearch() {
-    const [title, from] = [titleInput.value.trim(), removeNowPrefix(range.from)];
+    const title = titleInput.value.trim();
     const namesake = searches.find((saved) => saved.title === title);
     if (namesake && !confirm(`Replace the saved search "${title}"?`)) return;
-    const isRelative = (!range.to || range.to === 'now') && parseDuration(from) > 0;
-    const body = { title, ...(isSql(text) ? { sql: text } : { table, search: text }), range: isRelative ? from : '', columns };
+    const body = {
+      title,
+      ...(isSql(text) ? { sql: text } : { table, search: text }),
+      range: getTrailingDuration(range),
+      columns,
+    };
     await requestJson('PUT', getPath(namesake?.id ?? newId), { body });
     dialog.close();
   }
