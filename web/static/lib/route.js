@@ -55,8 +55,8 @@ export function getTraceTables({ parameters: { table = 'logs', spans_table, logs
 }
 
 /** Copies a link to the current view with an absolute time range, so that the recipient sees the same events.
- * @param {Interval} interval That of the result on display. */
-export function copyLink(interval) {
-  const fragment = formatChangedRoute({ ...convertToRange(interval), follow: '' });
+ * @param {Interval} interval That of the result on display. @param {Route['parameters']} [changes] */
+export function copyLink(interval, changes) {
+  const fragment = formatChangedRoute({ ...convertToRange(interval), follow: '', ...changes });
   return copyText(location.origin + location.pathname + fragment, 'Link');
 }

@@ -10,6 +10,7 @@ import { getResultEvents } from '../lib/event.js';
 import { formatCount, formatQuantity } from '../lib/format.js';
 import { parseJson, stringifyJson } from '../lib/json.js';
 import { convertToBounds, formatNanoseconds, parseNanoseconds } from '../lib/time.js';
+import { getPinnedInterval, listDelayedEvents } from './shown-range.js';
 
 /** @typedef {{columns: string[], rows: (Value | undefined)[][], isTruncated?: boolean}} ExportTable */
 
@@ -36,18 +37,24 @@ function listCells({ time, fields }) {
 
 /** Returns the events on the screen, and then the older matches. It omits the newer events that have become visible since the search.
  * @param {ShownResult} shown @param {AbortSignal} signal @returns {Promise<ExportTable>} */
-export async function fetchEventTable({ search, events, hasOlderEvents }, signal) {
+export async function fetchEventTable(shown, signal) {
+  const { search, events, hasOlderEvents } = shown;
   if (!hasOlderEvents || events.length === 0) return tabulateEvents(events.map(listCells));
+  const bounds = convertToBounds(getPinnedInterval(shown));
+  /** @type {Map<string, Value>[]} */
+  let rows = [];
   // A list that is sorted ends with its oldest event, and may lack others with that time. One that follows is in order of arrival.
-  const timesNs = events.map(({ time }) => parseNanoseconds(time));
-  const boundaryNs = search.isFollowing ? timesNs.reduce((a, b) => (a > b ? a : b)) : timesNs[timesNs.length - 1];
-  const rows = events.filter((_, index) => timesNs[index] > boundaryNs).map(listCells);
-  const bounds = { start: convertToBounds(search.interval).start, end: formatNanoseconds(boundaryNs + 1n) };
+  if (!search.isFollowing) {
+    const boundaryNs = parseNanoseconds(events[events.length - 1].time);
+    rows = events.filter(({ time }) => parseNanoseconds(time) > boundaryNs).map(listCells);
+    bounds.end = formatNanoseconds(boundaryNs + 1n);
+  }
   const text = await requestText('POST', 'v1/export', {
     body: { table: search.table, search: search.text, ...bounds, newest_first: true, limit: maxEventCount + 1 - rows.length },
     signal,
   });
   for (const line of text.split('\n').filter(Boolean)) rows.push(new Map(Object.entries(parseJson(line))));
+  rows.push(...listDelayedEvents(shown).map(listCells));
   return { ...tabulateEvents(rows.slice(0, maxEventCount)), isTruncated: rows.length > maxEventCount };
 }
 

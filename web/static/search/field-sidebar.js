@@ -1,5 +1,6 @@
 /** @import { FieldActions } from '../components/event-details.js' */
 /** @import { EventFilter, Field } from '../lib/api.js' */
+import { createCaveatBadge } from '../components/caveats.js';
 import { createFilterButtons } from '../components/event-details.js';
 import { reportErrors } from '../components/notice.js';
 import { listFields, listTopValues } from '../lib/api.js';
@@ -22,6 +23,7 @@ function getKindSymbol(kind) {
 export function createFieldSidebar(actions) {
   const nameInput = createElement('input', { type: 'search', placeholder: 'Filter fields', 'aria-label': 'Filter fields' });
   const list = createElement('div', 'field-list');
+  const scope = createElement('p', 'field-scope muted');
   const openNames = new Set(leadingNames);
   /** @type {{name: string, element: HTMLElement | (() => HTMLElement)}[]} */
   let items = [];
@@ -90,12 +92,30 @@ export function createFieldSidebar(actions) {
     ]);
   }
 
+  /** @param {string} text */
+  function showScope(text) {
+    scope.textContent = text;
+    list.classList.remove('outdated');
+  }
+
   nameInput.addEventListener('input', renderFields);
   return {
-    element: createElement('aside', { class: 'sidebar', 'aria-label': 'Fields' }, nameInput, list),
-    /** @param {EventFilter} filter @param {AbortSignal} signal */
-    async loadFields(filter, signal) {
+    element: createElement('aside', { class: 'sidebar', 'aria-label': 'Fields' }, nameInput, scope, list),
+    /** Marks the counts on the screen until loadFields or showMessage replaces them. */
+    markOutdated() {
+      if (items.length > 0)
+        setChildren(scope, [
+          createCaveatBadge({ kind: 'stale', message: 'The new counts are loading' }),
+          ' Counts of the previous query',
+        ]);
+      list.classList.add('outdated');
+    },
+    /** @param {EventFilter} filter @param {string} scopeText What is counted, if that is not the result on the screen.
+     * @param {AbortSignal} signal */
+    async loadFields(filter, scopeText, signal) {
       const fields = (await Promise.all([listFields(filter, signal), listLineFields(filter, maxFieldCount, signal)])).flat();
+      signal.throwIfAborted();
+      showScope(scopeText);
       eventFieldNames = new Set(fields.filter(({ kind }) => kind !== lineFieldKind).map(({ name }) => name));
       fields.sort((a, b) => Number(leadingNames.includes(b.name)) - Number(leadingNames.includes(a.name)));
       items = fields.map((field) => ({ name: field.name, element: () => createFieldItem(field, filter, signal) }));
@@ -104,6 +124,7 @@ export function createFieldSidebar(actions) {
     /** @param {string} message */
     showMessage(message) {
       items = [];
+      showScope('');
       setChildren(list, [createElement('p', 'muted', message)]);
     },
   };

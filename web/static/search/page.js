@@ -15,7 +15,7 @@ import { copyLink, getRoute, getRouteRange, updateParameters } from '../lib/rout
 import { createSignalSource } from '../lib/schedule.js';
 import { canEditDashboards } from '../lib/session.js';
 import { tables } from '../lib/tables.js';
-import { convertToBounds, resolveRange } from '../lib/time.js';
+import { convertToBounds, convertToRange, formatTime, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { openContextDialog } from './context.js';
 import { openDifferencesDialog } from './differences.js';
@@ -26,7 +26,8 @@ import { openPatternsDialog } from './patterns.js';
 import { createQueryBox } from './query-box.js';
 import { createResults } from './results.js';
 import { openSavedSearches } from './saved.js';
-import { addFilter, buildCountSql, getSqlTable, isSql } from './statement.js';
+import { getPinnedInterval, listDelayedEvents } from './shown-range.js';
+import { addFilter, addTimeFilter, buildCountSql, getSqlTable, isSql } from './statement.js';
 
 /** The columns parameter is a JSON array, because a field name can contain any separator.
  * @param {string | undefined} text @returns {string[] | undefined} */
@@ -41,6 +42,12 @@ function parseColumns(text) {
 /** @param {Route} route */
 function findTable({ parameters: { q: text = '', table } }) {
   return (isSql(text) && getSqlTable(text)) || table || tables[0];
+}
+
+/** Says what the sidebar counts, unless that is the result of search. @param {Search} search */
+function describeFieldScope({ text, table, interval, isFollowing }) {
+  if (isSql(text)) return `Counts of all events of ${table} in the time range, not of the statement's result`;
+  return isFollowing ? `Counts up to ${formatTime(interval.endMs).slice(11, 19)}` : '';
 }
 
 /** @type {MountPage} */
@@ -112,8 +119,14 @@ export function mountSearch(container, initialRoute, pageSignal) {
 
   /** A range in the past is kept as the user chose it. */
   function copyResultLink() {
-    const interval = results.getPinnedInterval();
-    if (!interval) return copyText(location.href, 'Link');
+    const shown = results.getShownResult();
+    if (!shown) return copyText(location.href, 'Link');
+    const interval = getPinnedInterval(shown);
+    const delayedTimes = listDelayedEvents(shown).map(({ time }) => time);
+    if (delayedTimes.length > 0) {
+      const startMs = Math.min(...delayedTimes.map(Date.parse));
+      return copyLink({ ...interval, startMs }, { q: addTimeFilter(search.text, convertToBounds(interval).start, delayedTimes) });
+    }
     const reachesPresent = !range.to || range.to === 'now' || search.interval.endMs > Date.now();
     return copyLink(reachesPresent ? interval : search.interval);
   }
@@ -161,13 +174,20 @@ export function mountSearch(container, initialRoute, pageSignal) {
     tableSelect.element.disabled = followButton.disabled = patternsButton.disabled = differencesButton.disabled = isSqlText;
     followButton.setAttribute('aria-pressed', String(isFollowing));
     results.setLoading(true);
+    sidebar.markOutdated();
     try {
       const position = takeListPosition();
       const interval = position?.interval ?? resolveRange(range);
       search = { text, table, interval, columns: parseColumns(columns), isFollowing, position };
+      // The range of a followed search keeps its start, and grows.
+      if (isFollowing) timePicker.setRange({ ...convertToRange(interval), to: '' });
       fieldCache = createCompletionCache();
       sidebar
-        .loadFields({ table, search: isSqlText ? '' : text, ...convertToBounds(search.interval) }, signal)
+        .loadFields(
+          { table, search: isSqlText ? '' : text, ...convertToBounds(search.interval) },
+          describeFieldScope(search),
+          signal,
+        )
         .catch((error) => signal.aborted || sidebar.showMessage(getErrorMessage(error)));
       if (isSqlText) await results.showSql(search, signal);
       else await results.showSearch(search, signal);

@@ -18,17 +18,19 @@ import { getResultEvents } from '../lib/event.js';
 import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib/format.js';
 import { stringifyJson } from '../lib/json.js';
 import { restoreListPosition, trackListPosition } from '../lib/list-position.js';
-import { runPeriodically } from '../lib/schedule.js';
+import { runPeriodically, waitFor } from '../lib/schedule.js';
 import { extractSeries, findPartialTimes } from '../lib/series.js';
 import { hasAscendingTimeOrder, hasIndependentRows } from '../lib/sql.js';
 import { convertToBounds, formatTime, isTimestamp } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
+import { getPinnedInterval } from './shown-range.js';
 import {
   buildEventsSql,
   buildExtentSql,
   buildHighlightPattern,
   buildHistogramSql,
+  expandInterval,
   getSearchPosition,
   isSql,
   resemblesSql,
@@ -85,17 +87,21 @@ export function createResults(actions, onZoom, pageSignal) {
   /** Unset while a search loads, and after an error. @type {(() => ShownResult) | undefined} */
   let describeShownResult;
 
-  /** Events become visible some seconds after their time. So the search's own range would gain events above the newest one on the
-   * screen, and this one ends with that event. */
-  function getPinnedInterval() {
+  /** The latest count of a search's events, which covers interval. @type {{count: number, interval: Interval} | undefined} */
+  let counted;
+
+  trackListPosition(body, () => {
     const shown = describeShownResult?.();
-    if (!shown?.events.length) return shown?.search.interval;
-    return {
-      ...shown.search.interval,
-      endMs: shown.events.reduce((endMs, { time }) => Math.max(endMs, Date.parse(time) + 1), -Infinity),
-    };
+    return shown && !shown.search.isFollowing ? getPinnedInterval(shown) : undefined;
+  });
+
+  /** Adds the events that following has put on the screen outside the counted interval. */
+  function showTotal() {
+    if (!counted) return;
+    const { startMs, endMs } = counted.interval;
+    const times = (describeShownResult?.().events ?? []).map(({ time }) => Date.parse(time));
+    total.textContent = formatQuantity(counted.count + times.filter((time) => time < startMs || time >= endMs).length, 'event');
   }
-  trackListPosition(body, () => (describeShownResult?.().search.isFollowing ? undefined : getPinnedInterval()));
 
   function resetBody() {
     progress.replaceChildren();
@@ -134,18 +140,27 @@ export function createResults(actions, onZoom, pageSignal) {
     }
   }
 
-  /** @param {Search} search @param {Interval} interval @param {AbortSignal} signal */
-  async function loadHistogram({ table, text }, interval, signal) {
-    const result = await runStatement(buildHistogramSql(table, text), interval, signal, (_, partial) => {
-      if (partial && !replies.has('histogram')) total.textContent = `${drawHistogram(partial, interval)} so far`;
+  /** While following, the chart extends to the present, and the count to the newest event on the screen.
+   * @param {Search} search @param {AbortSignal} signal */
+  async function loadHistogram(search, signal) {
+    const interval = search.isFollowing
+      ? { ...search.interval, endMs: Math.max(Date.now(), search.interval.endMs) }
+      : search.interval;
+    const shown = search.isFollowing && describeShownResult?.();
+    const countedInterval = shown ? { ...interval, endMs: Math.min(getPinnedInterval(shown).endMs, interval.endMs) } : interval;
+    const { sql } = expandInterval(buildHistogramSql(search.table, search.text), getBucketMs(interval));
+    const result = await runStatement(sql, countedInterval, signal, (_, partial) => {
+      if (partial && !replies.has('histogram'))
+        total.textContent = `${formatQuantity(drawHistogram(partial, interval), 'event')} so far`;
     });
-    total.textContent = drawHistogram(result, interval);
+    counted = { count: drawHistogram(result, interval), interval: countedInterval };
+    showTotal();
     showStats(result.stats);
     // Its warnings would repeat those of the rows.
     showCaveats('histogram', { stats: result.stats });
   }
 
-  /** Returns the text of the total. @param {StatementResult} result @param {Interval} interval */
+  /** Returns the number of events. @param {StatementResult} result @param {Interval} interval */
   function drawHistogram({ rows, annotations, wholeInterval }, interval) {
     const counts = rows.map(([time, , count], index) => ({
       timeMs: Date.parse(String(time)),
@@ -166,10 +181,7 @@ export function createResults(actions, onZoom, pageSignal) {
     const partialTimes = findPartialTimes(times, stepMs, wholeInterval);
     chart.setData({ type: 'bar', series, interval, stepMs, partialTimes });
     setChildren(legend, [series.length > 0 && createLegend({ series, partialTimes }, `per ${formatDuration(stepMs)}`)]);
-    return formatQuantity(
-      counts.reduce((sum, { count }) => sum + count, 0),
-      'event',
-    );
+    return counts.reduce((sum, { count }) => sum + count, 0);
   }
 
   /** Shows events, and more of them as the list scrolls.
@@ -254,6 +266,7 @@ export function createResults(actions, onZoom, pageSignal) {
         receivedCount += events.length;
         held = [...events.reverse(), ...held].slice(0, maxFollowedRowCount);
         if (!list.hasOpenRow()) list.prependEvents(held.splice(0), maxFollowedRowCount);
+        showTotal();
         const droppedCount = receivedCount - list.getRowCount() - held.length;
         const message = `Following keeps the latest ${formatCount(maxFollowedRowCount)} events, and has dropped ${formatCount(droppedCount)} from this list. Stop following to see them.`;
         setChildren(overflowNotice, [droppedCount > 0 && createCaveatNotice({ kind: 'warning', message })]);
@@ -286,18 +299,17 @@ export function createResults(actions, onZoom, pageSignal) {
         signal,
         cursor ? undefined : showUpdate.bind(null, search, buildHighlightPattern(text)),
       );
-    const startedAtMs = Date.now();
     function refreshHistogram() {
-      const shiftMs = isFollowing ? Date.now() - startedAtMs : 0;
-      const shifted = { startMs: interval.startMs + shiftMs, endMs: interval.endMs + shiftMs };
-      return loadHistogram(search, shifted, signal).catch((error) => {
+      return loadHistogram(search, signal).catch((error) => {
         if (signal.aborted) return;
+        counted = undefined;
         chart.setData(undefined);
+        legend.replaceChildren();
         total.textContent = `No count: ${error.message}`;
       });
     }
     chart.element.hidden = false;
-    const histogram = runPeriodically(refreshHistogram, isFollowing ? histogramRefreshMs : 0, signal);
+    const firstHistogram = refreshHistogram();
     const firstPage = await loadPage().catch((error) => {
       throw relocateError(error, (position) => getSearchPosition(sql, position));
     });
@@ -312,7 +324,13 @@ export function createResults(actions, onZoom, pageSignal) {
       const list = showEvents(firstPage, isFollowing ? undefined : loadPage, search, buildHighlightPattern(text), signal);
       if (isFollowing) startFollowing(list, search, firstPage.stats.snapshot, signal);
     }
-    if (!isFollowing) await histogram;
+    await firstHistogram;
+    if (!isFollowing) return;
+    showTotal();
+    waitFor(histogramRefreshMs, signal).then(
+      () => runPeriodically(refreshHistogram, histogramRefreshMs, signal),
+      () => {},
+    );
   }
 
   /** @param {Search} search @param {AbortSignal} signal */
@@ -350,14 +368,13 @@ export function createResults(actions, onZoom, pageSignal) {
     showSearch,
     showSql,
     getColumns: () => columns,
-    getPinnedInterval,
     getShownResult: () => describeShownResult?.(),
     /** Dims the previous result until the next one replaces it. @param {boolean} isLoading */
     setLoading(isLoading) {
       element.setAttribute('aria-busy', String(isLoading));
       body.classList.toggle('outdated', isLoading);
       if (!isLoading) return;
-      describeShownResult = undefined;
+      describeShownResult = counted = undefined;
       shownPartialRows = '';
       replies.clear();
       for (const part of [progress, caveats, overflowNotice, notice, live]) part.replaceChildren();

@@ -117,6 +117,18 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
       return isNegated ? `(${comparison}) IS NOT TRUE` : comparison;
     });
   }
+  return appendTerm(text, term);
+}
+
+/** Returns search restricted to the events from start on, and those at earlierTimes.
+ * @param {string} search @param {string} start @param {string[]} earlierTimes */
+export function addTimeFilter(search, start, earlierTimes) {
+  const terms = [`_time:>=${start}`, ...new Set(earlierTimes.map((time) => `_time:[${time} TO ${time}]`))];
+  return appendTerm(search, `(${terms.join(' OR ')})`);
+}
+
+/** Returns the search for the events that match both text and term. @param {string} text @param {string} term */
+function appendTerm(text, term) {
   if (` ${text} `.includes(` ${term} `) && !/\bor\b|\|\||\bnot\b|\(/i.test(text.replace(phrasePattern, '_'))) return text;
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');

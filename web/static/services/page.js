@@ -1,6 +1,7 @@
 /** @import { Column } from '../components/table.js' */
 /** @import { RequestSummary, Service, ServiceCall, ServiceMap } from './store.js' */
 /** @import { MountPage } from '../lib/route.js' */
+/** @import { Interval } from '../lib/time.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEmptyState, reportErrors } from '../components/notice.js';
 import { createTable } from '../components/table.js';
@@ -9,10 +10,9 @@ import { createTimePicker } from '../components/time-picker.js';
 import { bindShortcuts, createElement, setChildren } from '../lib/dom.js';
 import { formatCount, formatDuration, formatMeasurement } from '../lib/format.js';
 import { formatChangedRoute, formatRoute, getRouteRange, getTraceTables, updateParameters } from '../lib/route.js';
-import { convertToBounds, resolveRange } from '../lib/time.js';
+import { convertToBounds, convertToRange, resolveRange } from '../lib/time.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
-import { addFilter } from '../search/statement.js';
 import { createCard } from '../status/common.js';
 import { createServiceGraph, formatErrorShare } from './graph.js';
 import { getServiceMap } from './store.js';
@@ -43,9 +43,9 @@ const summaryColumns = [
 const createLink = (text, href) => createElement('a', { href }, text);
 
 /** Returns the graph and the tables, of all services or of the selected one and its neighbors.
- * @param {ServiceMap} map @param {import('../lib/route.js').Route} route */
-function renderServiceMap(map, route) {
-  const { q: text = '', service: selectedName, from, to } = route.parameters;
+ * @param {ServiceMap} map @param {import('../lib/route.js').Route} route @param {Interval} interval That of map. */
+function renderServiceMap(map, route, interval) {
+  const { q: text = '', service: selectedName } = route.parameters;
   const calls = map.calls.filter(({ caller, callee }) => !selectedName || caller === selectedName || callee === selectedName);
   const leadingNames = selectedName ? [selectedName] : map.services.map(({ name }) => name);
   const names = [...new Set([...leadingNames, ...calls.flatMap(({ caller, callee }) => [caller, callee])])];
@@ -53,8 +53,9 @@ function renderServiceMap(map, route) {
   const formatServiceLink = (name) => formatChangedRoute({ service: name === selectedName ? '' : name });
   /** @param {string | undefined} id */
   const formatTraceLink = (id) => formatRoute('traces', id, getTraceTables(route));
-  /** @param {string} search */
-  const formatSpansLink = (search) => formatRoute('traces', '', { ...getTraceTables(route), q: search, from, to });
+  /** @param {string} service @param {'all' | 'failed'} requests */
+  const formatSpansLink = (service, requests) =>
+    formatRoute('traces', '', { ...getTraceTables(route), q: text, service, requests, ...convertToRange(interval) });
   /** @type {Column<Service>[]} */
   const serviceColumns = [
     { title: 'Service', getValue: ({ name }) => name, renderCell: ({ name }) => createLink(name, formatServiceLink(name)) },
@@ -63,9 +64,8 @@ function renderServiceMap(map, route) {
       title: 'Traces',
       getValue: () => '',
       renderCell({ name, errors }) {
-        const search = addFilter(text, 'service', name, false);
-        const failedLink = errors > 0 && createLink('Failed', formatSpansLink(`${search} level:error`));
-        return createElement('span', 'row', createLink('Slowest', formatSpansLink(search)), failedLink);
+        const failedLink = errors > 0 && createLink('Failed', formatSpansLink(name, 'failed'));
+        return createElement('span', 'row', createLink('Slowest', formatSpansLink(name, 'all')), failedLink);
       },
     },
   ];
@@ -124,8 +124,9 @@ export function mountServices(container, route, signal) {
   timePicker.setRange(range);
   queryBox.setText(text);
   reportErrors(body, signal, async () => {
-    const map = await getServiceMap({ ...getFilter(), search: text }, signal);
+    const interval = resolveRange(range);
+    const map = await getServiceMap({ table, ...convertToBounds(interval), search: text }, signal);
     const emptyState = [...listCaveats(map).map(createCaveatNotice), createEmptyState('No spans match in this time range')];
-    setChildren(body, map.services.length > 0 ? renderServiceMap(map, route) : emptyState);
+    setChildren(body, map.services.length > 0 ? renderServiceMap(map, route, interval) : emptyState);
   });
 }

@@ -9,16 +9,16 @@ import { createTimePicker } from '../components/time-picker.js';
 import { getTrace } from '../lib/api.js';
 import { bindShortcuts, createElement, createSelect, setChildren, setMeter } from '../lib/dom.js';
 import { getDurationMs, getSpanSeverity } from '../lib/event.js';
-import { formatDuration, formatValue } from '../lib/format.js';
+import { formatDuration, formatQuantity, formatValue } from '../lib/format.js';
 import { restoreListPosition, takeListPosition, trackListPosition } from '../lib/list-position.js';
-import { formatRoute, getRouteRange, getTraceTables, navigateTo, updateParameters } from '../lib/route.js';
+import { formatChangedRoute, formatRoute, getRouteRange, getTraceTables, navigateTo, updateParameters } from '../lib/route.js';
 import { convertToBounds, formatTime, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
 import { relocateError } from '../search/run.js';
 import { getSearchPosition } from '../search/statement.js';
-import { buildSpansSql, listSpans } from './summaries.js';
+import { buildSpansSql, listRequests, listSpans } from './summaries.js';
 
 const missingRootTitle = 'This trace has no root span in the time range, so its slowest span is listed';
 
@@ -63,7 +63,7 @@ function createSpanTable(spans) {
 
 /** Lists traces, or the spans that match a search. @type {MountPage} */
 export function mountTraceList(container, route, signal) {
-  const { q: text = '', order, spans_table: table = 'spans' } = route.parameters;
+  const { q: text = '', order, spans_table: table = 'spans', service = '', requests } = route.parameters;
   const tableSelect = createTableSelect(signal);
   const range = getRouteRange(route);
   const timePicker = createTimePicker((changes) => updateParameters({ q: queryBox.getText().trim(), ...changes }), signal);
@@ -110,8 +110,17 @@ export function mountTraceList(container, route, signal) {
     try {
       const position = takeListPosition();
       const interval = position?.interval ?? resolveRange(range);
-      const { spans, result } = await listSpans(table, text, isNewestFirst, convertToBounds(interval), signal);
-      status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching spans' : 'traces'}`;
+      const [bounds, isFailedOnly] = [convertToBounds(interval), requests === 'failed'];
+      const { spans, result, requestCount } = requests
+        ? await listRequests({ table, search: text, service, isFailedOnly }, isNewestFirst, bounds, signal)
+        : { ...(await listSpans(table, text, isNewestFirst, bounds, signal)), requestCount: 0 };
+      status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text || requests ? 'matching spans' : 'traces'}`;
+      if (requests) {
+        status.append(
+          `, of ${formatQuantity(requestCount, isFailedOnly ? 'failed request' : 'request')} to ${formatValue(service, 80)}`,
+          createElement('a', { href: formatChangedRoute({ service: '', requests: '' }) }, 'Remove this filter'),
+        );
+      }
       setChildren(caveats, listCaveats(result).map(createCaveatNotice));
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);
       trackListPosition(body, () => interval);
@@ -120,7 +129,7 @@ export function mountTraceList(container, route, signal) {
       if (!signal.aborted)
         setChildren(body, [
           createErrorNotice(
-            relocateError(error, (position) => getSearchPosition(sql, position)),
+            relocateError(error, (position) => (requests ? 0 : getSearchPosition(sql, position))),
             text,
           ),
         ]);

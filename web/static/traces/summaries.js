@@ -8,6 +8,7 @@ import { groupItems } from '../lib/collections.js';
 import { decodeEvent, getDurationMs, getResultEvents } from '../lib/event.js';
 import { formatTableName } from '../lib/tables.js';
 import { quoteSql } from '../search/statement.js';
+import { findRequests } from './requests.js';
 
 /** The span that stands for a trace in the list. @typedef {TelemetryEvent & {isRootMissing?: boolean}} ListedSpan */
 
@@ -19,7 +20,11 @@ const isRootSql = 'event_parent_span_id() IS NULL';
 /** Selects the spans that match search, or root spans if it is empty.
  * @param {string} table @param {string} search @param {boolean} isNewestFirst */
 export function buildSpansSql(table, search, isNewestFirst) {
-  const predicate = search.trim() ? `search(${quoteSql(search)})` : isRootSql;
+  return buildListSql(table, search.trim() ? `search(${quoteSql(search)})` : isRootSql, isNewestFirst);
+}
+
+/** @param {string} table @param {string} predicate @param {boolean} isNewestFirst */
+function buildListSql(table, predicate, isNewestFirst) {
   return `SELECT * FROM ${formatTableName(table)} WHERE ${predicate} ORDER BY ${isNewestFirst ? '_time' : 'duration_ms'} DESC LIMIT ${listedSpanCount}`;
 }
 
@@ -76,4 +81,13 @@ export async function listSpans(table, search, isNewestFirst, bounds, signal) {
   const traces = [...groupItems(sorted, (span) => span.annotation.trace_id ?? span).values()];
   // The statement's own warnings could name only fields that the user did not ask for.
   return { spans: traces.map(([span]) => span).slice(0, listedSpanCount), result: { ...result, warnings } };
+}
+
+/** Returns the first requests of a service, and the number of all.
+ * @param {Parameters<typeof findRequests>[0]} filter @param {boolean} isNewestFirst @param {TimeBounds} bounds @param {AbortSignal} signal */
+export async function listRequests(filter, isNewestFirst, bounds, signal) {
+  const { condition, count } = await findRequests(filter, bounds, signal);
+  const result = await runQuery({ sql: buildListSql(filter.table, condition, isNewestFirst), ...bounds }, signal);
+  // The warnings would name the conventional fields that the spans do not use.
+  return { spans: getResultEvents(result) ?? [], result: { ...result, warnings: [] }, requestCount: count };
 }
