@@ -57,7 +57,7 @@ export function createInstanceTable(getRule, createAction) {
       renderCell: (instance) => createElement('div', 'row', createEventsLink(getRule(), instance), createAction?.(instance)),
     },
   ];
-  return createTable(columns);
+  return createTable(columns, [], (instance) => JSON.stringify([instance.labels, instance.active_at]));
 }
 
 /** @param {(string | false | undefined)[]} messages */

@@ -33,7 +33,7 @@ const columns = [
 
 /** @type {MountPage} */
 export function mountAlertList(container, _route, signal) {
-  const table = createTable(columns);
+  const table = createTable(columns, [], ({ id }) => id);
   const card = createElement('div', { class: 'card', hidden: true }, table.element);
   const emptyState = createEmptyState(
     'No alerts yet',

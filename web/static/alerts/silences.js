@@ -31,7 +31,7 @@ const columns = [
 /** Returns a card that is hidden while there is no silence. @param {string} ruleId The empty string selects the silences of all rules.
  * @param {AbortSignal} signal */
 export function createSilenceCard(ruleId, signal) {
-  const table = createTable(columns);
+  const table = createTable(columns, [], ({ id }) => id);
   const card = createCard('Silences', table.element);
   card.hidden = true;
   /** @param {{silences: Silence[]}} reply */

@@ -1,7 +1,7 @@
 /** @import { Annotation, PartialResult } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
 /** @import { Value } from '../lib/json.js' */
-import { createButton, createElement, setChildren } from '../lib/dom.js';
+import { createButton, createElement, reconcileChildren } from '../lib/dom.js';
 import { formatCount, formatFraction, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric } from '../lib/json.js';
 import { formatRoute, getRoute, getTraceTables } from '../lib/route.js';
@@ -21,54 +21,71 @@ function compareValues(a, b) {
   return getRank(a) - getRank(b) || convertToText(a).localeCompare(convertToText(b), 'en', { numeric: true });
 }
 
-/** Returns a sortable table that shows its rows one page at a time. The sort order survives setRows.
- * @template Row @param {Column<Row>[]} columns @param {Row[]} [rows] */
-export function createTable(columns, rows = []) {
-  const element = createElement('div', 'table');
+/** Returns a sortable table that shows its rows one page at a time. The sort order survives setRows, and so does each unchanged cell of
+ * a row with the same key. The listeners of such a cell may therefore depend only on that key and on what the cell shows.
+ * @template Row @param {Column<Row>[]} columns @param {Row[]} [rows] @param {(row: Row, index: number) => unknown} [getRowKey] */
+export function createTable(columns, rows = [], getRowKey = (row) => row) {
   let sortIndex = -1;
   let isDescending = false;
   let visibleCount = pageRowCount;
+  /** @type {Map<unknown, HTMLElement>} */
+  let linesByKey = new Map();
+  const headers = columns.map(({ title }, index) =>
+    createElement(
+      'th',
+      '',
+      createButton(formatValue(title), () => sortRows(index)),
+    ),
+  );
+  const body = createElement('tbody');
+  const table = createElement('table', '', createElement('thead', '', createElement('tr', '', ...headers)), body);
+  const moreButton = createButton('', showMoreRows, { class: 'more' });
+  const element = createElement('div', 'table');
+
+  /** @param {number} index */
+  function sortRows(index) {
+    isDescending = index === sortIndex ? !isDescending : headers[index].className === 'number';
+    headers[sortIndex]?.removeAttribute('aria-sort');
+    headers[index].setAttribute('aria-sort', isDescending ? 'descending' : 'ascending');
+    sortIndex = index;
+    renderTable();
+  }
+
+  function showMoreRows() {
+    visibleCount += pageRowCount;
+    renderTable();
+  }
+
+  /** @param {Row} row @param {Element} line */
+  function renderCells(row, line) {
+    const cells = columns.map(({ getValue, renderCell }, index) => {
+      const cell = createElement('td', headers[index].className, renderCell ? renderCell(row) : formatValue(getValue(row)));
+      return cell.isEqualNode(line.children[index] ?? null) ? line.children[index] : cell;
+    });
+    reconcileChildren(line, cells);
+  }
 
   function renderTable() {
     const getKey = columns[sortIndex]?.getValue;
     const sorted = getKey ? rows.toSorted((a, b) => compareValues(getKey(a), getKey(b)) * (isDescending ? -1 : 1)) : rows;
     const visible = sorted.slice(0, visibleCount);
-    const classNames = columns.map(({ getValue }) => (visible.some((row) => isNumeric(getValue(row))) ? 'number' : ''));
-    const headers = columns.map(({ title }, index) => {
-      const button = createButton(formatValue(title), () => {
-        isDescending = index === sortIndex ? !isDescending : classNames[index] === 'number';
-        sortIndex = index;
-        renderTable();
-      });
-      return createElement(
-        'th',
-        { class: classNames[index], 'aria-sort': index === sortIndex && (isDescending ? 'descending' : 'ascending') },
-        button,
+    for (const [index, { getValue }] of columns.entries())
+      headers[index].classList.toggle(
+        'number',
+        visible.some((row) => isNumeric(getValue(row))),
       );
+    const previousLines = linesByKey;
+    linesByKey = new Map();
+    const lines = visible.map((row, index) => {
+      const key = getRowKey(row, index);
+      const line = (!linesByKey.has(key) && previousLines.get(key)) || createElement('tr');
+      linesByKey.set(key, line);
+      renderCells(row, line);
+      return line;
     });
-    const lines = visible.map((row) =>
-      createElement(
-        'tr',
-        '',
-        ...columns.map(({ getValue, renderCell }, index) =>
-          createElement('td', classNames[index], renderCell ? renderCell(row) : formatValue(getValue(row))),
-        ),
-      ),
-    );
-    function showMoreRows() {
-      visibleCount += pageRowCount;
-      renderTable();
-    }
-    setChildren(element, [
-      createElement(
-        'table',
-        '',
-        createElement('thead', '', createElement('tr', '', ...headers)),
-        createElement('tbody', '', ...lines),
-      ),
-      rows.length > visibleCount &&
-        createButton(`Show more (${formatCount(rows.length - visibleCount)} left)`, showMoreRows, { class: 'more' }),
-    ]);
+    reconcileChildren(body, lines);
+    moreButton.textContent = `Show more (${formatCount(rows.length - visibleCount)} left)`;
+    reconcileChildren(element, rows.length > visibleCount ? [table, moreButton] : [table]);
   }
 
   renderTable();
@@ -114,7 +131,7 @@ export function createResultTable(names) {
       return renderValue(title, value, annotation);
     },
   }));
-  const { element, setRows } = createTable(columns);
+  const { element, setRows } = createTable(columns, [], (_, index) => index);
   element.classList.add('result');
   return {
     element,

@@ -45,6 +45,18 @@ export function setChildren(element, children) {
   for (const child of children) if (child) element.append(child);
 }
 
+/** Makes children the children of element. One that is there already stays in the document unless the order changes, and so keeps the
+ * focus and a click in progress. @param {Element} element @param {Element[]} children */
+export function reconcileChildren(element, children) {
+  const kept = new Set(children);
+  for (const child of [...element.children]) if (!kept.has(child)) child.remove();
+  let next = element.firstElementChild;
+  for (const child of children) {
+    if (child === next) next = next.nextElementSibling;
+    else element.insertBefore(child, next);
+  }
+}
+
 /** @param {Child} label @param {() => unknown} onClick @param {Attributes} [attributes] */
 export function createButton(label, onClick, attributes = {}) {
   const button = createElement('button', { type: 'button', ...attributes }, label);

@@ -2,7 +2,7 @@
 
 /** @import { Column } from '../components/table.js' */
 /** @import { MountPage } from '../lib/route.js' */
-import { reportErrors } from '../components/notice.js';
+import { getErrorMessage, reportErrors } from '../components/notice.js';
 import { createTable } from '../components/table.js';
 import { openFormDialog } from '../dashboards/editor.js';
 import { requestJson } from '../lib/api.js';
@@ -37,18 +37,32 @@ function showSecret(secret) {
   field.select();
 }
 
-/** @param {() => unknown} onCreate */
-function openKeyEditor(onCreate) {
+/** A key can pass on only the scopes that it has, whereas a user of the provider can grant any.
+ * @param {{scopes: string[], user?: string}} identity @param {string} scope */
+function canGrantScope({ scopes, user }, scope) {
+  return Boolean(user) || scopes.includes(scope) || (scope === 'read' && scopes.includes('query'));
+}
+
+/** @param {{scopes: string[], user?: string}} identity @param {() => unknown} onCreate */
+function openKeyEditor(identity, onCreate) {
   const name = createElement('input', { maxlength: 200 });
   const tables = createElement('input', { placeholder: 'all' });
   const days = createElement('input', { type: 'number', min: 1, max: 36500, placeholder: 'unlimited' });
-  const boxes = Object.keys(scopeDescriptions).map((scope) => createElement('input', { type: 'checkbox', value: scope }));
+  const boxes = Object.keys(scopeDescriptions).map((scope) =>
+    createElement('input', { type: 'checkbox', value: scope, disabled: !canGrantScope(identity, scope) }),
+  );
   const scopeLabels = Object.entries(scopeDescriptions).map(([scope, description], index) =>
     createElement('label', 'check', boxes[index], `${scope}: ${description}`),
   );
   const fields = [
     createLabel('Name', name),
     ...scopeLabels,
+    boxes.some(({ disabled }) => disabled) &&
+      createElement(
+        'p',
+        'muted',
+        'A key can grant only the scopes that it has. For another one, ask the operator of the cluster.',
+      ),
     createLabel('Tables', tables),
     createLabel('Lifetime in days', days),
   ];
@@ -94,12 +108,18 @@ export function mountKeys(container, _route, signal) {
       setChildren(body, [createElement('div', 'card', createTable(columns, keys).element)]);
     });
   }
+  function createKey() {
+    requestJson('GET', 'v1/identity', { signal }).then(
+      (identity) => openKeyEditor(identity, loadKeys),
+      (error) => signal.aborted || showToast(getErrorMessage(error)),
+    );
+  }
   container.append(
     createElement(
       'div',
       'toolbar',
       createElement('h1', 'grow', 'API keys'),
-      createButton('New key', () => openKeyEditor(loadKeys), { class: 'primary' }),
+      createButton('New key', createKey, { class: 'primary' }),
     ),
     body,
   );

@@ -5,7 +5,7 @@
 import { reportErrors } from '../components/notice.js';
 import { createTable } from '../components/table.js';
 import { openFormDialog } from '../dashboards/editor.js';
-import { sendRequest } from '../lib/api.js';
+import { ApiError, sendRequest } from '../lib/api.js';
 import { createButton, createElement, createLabel, setChildren } from '../lib/dom.js';
 import { formatRoute } from '../lib/route.js';
 import { openConfirmation } from './confirmation.js';
@@ -63,18 +63,37 @@ export function mountRules(container, _route, signal) {
     for (const button of addButtons) button.disabled = false;
   }
 
-  /** @param {Rule[]} edited */
+  async function loadRules() {
+    showRules(await sendRequest('GET', 'v1/rules', { signal }));
+  }
+
+  /** After a conflict it loads the stored rules, so that the next save changes those. @param {Rule[]} edited */
   async function saveRules(edited) {
-    showRules(await sendRequest('PUT', 'v1/rules', { body: { rules: edited }, headers: { 'If-Match': entityTag } }));
+    try {
+      showRules(await sendRequest('PUT', 'v1/rules', { body: { rules: edited }, headers: { 'If-Match': entityTag } }));
+    } catch (error) {
+      if (error instanceof ApiError && error.code === 'rules_changed') {
+        await loadRules();
+        error.message = 'the rules were changed elsewhere, and the list now shows them: check it, and repeat your change';
+      }
+      throw error;
+    }
+  }
+
+  /** @param {Rule} rule @param {Rule[]} replacements */
+  async function replaceRule(rule, ...replacements) {
+    const index = rules.includes(rule)
+      ? rules.indexOf(rule)
+      : rules.findIndex((other) => JSON.stringify(other) === JSON.stringify(rule));
+    if (index < 0) throw new Error('this rule was changed or removed elsewhere: close the dialog to see the current rules');
+    await saveRules(rules.toSpliced(index, 1, ...replacements));
   }
 
   /** @param {Rule} rule */
   function renderActions(rule) {
-    const editRule = () => openRuleEditor(rule, (edited) => saveRules(rules.map((other) => (other === rule ? edited : other))));
+    const editRule = () => openRuleEditor(rule, (edited) => replaceRule(rule, edited));
     const removeRule = () =>
-      openConfirmation('Remove rule', ['New events are then stored without this rule.'], 'Remove', () =>
-        saveRules(rules.filter((other) => other !== rule)),
-      );
+      openConfirmation('Remove rule', ['New events are then stored without this rule.'], 'Remove', () => replaceRule(rule));
     return createElement('div', 'row', createButton('Edit', editRule), createButton('Remove', removeRule));
   }
 
@@ -99,5 +118,5 @@ export function mountRules(container, _route, signal) {
     }),
   );
   container.append(createElement('div', 'toolbar', createElement('h1', 'grow', 'Rules'), ...addButtons), body);
-  reportErrors(body, signal, async () => showRules(await sendRequest('GET', 'v1/rules', { signal })));
+  reportErrors(body, signal, loadRules);
 }

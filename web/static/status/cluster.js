@@ -261,7 +261,7 @@ function createTiles({ problems, partitions }, nodes, tenants) {
 export function mountCluster(container, _route, signal) {
   const trackThrottles = createThrottleTracker();
   const [notice, tiles, problems, nodes] = ['', 'tiles', '', 'roles'].map((className) => createElement('div', className));
-  const [tenantTable, partitionTable] = [createTable(tenantColumns), createTable(partitionColumns)];
+  const [tenantTable, partitionTable] = [createTable(tenantColumns, [], ({ id }) => id), createTable(partitionColumns)];
   const tenantInput = createElement('input', { type: 'search', placeholder: 'Filter tenants', 'aria-label': 'Filter tenants' });
   /** @type {TenantRow[]} */
   let tenants = [];
