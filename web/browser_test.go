@@ -28,6 +28,9 @@ func TestBrowser(t *testing.T) {
 			"variables and comparison": testVariablesAndComparison, "tables and saved searches": testTablesAndSavedSearches,
 			"rules": testRules, "usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation, "alerts": testAlerts,
 			"keys and deletions": testKeysAndDeletions, "service map": testServiceMap,
+			"key change": testKeyChange, "dashboard range": testDashboardRange, "compared rows": testComparedRows, "variable values": testVariableValues,
+			"followed count": testFollowedCount, "sidebar scope": testSidebarScope, "service requests": testServiceRequests,
+			"administration": testAdministration, "click during refresh": testClickDuringRefresh,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
