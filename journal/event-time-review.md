@@ -35,9 +35,19 @@ Any switch has such an instant, unless an event claims two keys, which the claim
 
 ## Cost
 
-A line of text takes a few tens of nanoseconds more. An event with one standard time field skips the review.
+`best-ns/event` of five alternating runs, on three cores of a shared machine. An event with one standard time field skips the review.
+
+| benchmark | before | after |
+|---|---|---|
+| `Decode/reference` | 490 (disturbed), 357, 353, 350, 348 | 367, 359, 343, 350, 339 |
+| `Decode/journald` | 337, 347, 329, 316, 315 | 332, 538 (disturbed), 326, 325, 336 |
+| `DecodeText/time-first` | 181, 179, 174, 181, 171 | 219, 218, 211, 213, 214 |
+| `DecodeText/access-log` | 245, 243, 240, 238, 234 | 272, 275, 262, 264, 265 |
+| `DecodeText/no-timestamp` | 475, 469, 455, 456, 452 | 494, 502, 484, 493, 478 |
 
 ## Wrong guesses
 
+- Lists of field names were too narrow: of 72 further model-written inputs, about 20 were still silently wrong. A name that only contains `time` or `timezone` now makes the time a guess, if its value would change it.
+- Midnight was first a date under any name. That moved `"timestamp":"2026-12-10T00:00:00Z"` beside a local `"hour":9`.
 - Counting runes to skip ASCII lines, and searching each line for its own timestamp, raised an access log from 245 to 385 ns a line.
 - `{"time":1500000000}` beside an old `ts` looked like a case for the review to correct. An earlier test had shown that users rely on the documented order, so it is only counted.

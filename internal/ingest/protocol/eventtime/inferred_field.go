@@ -27,14 +27,17 @@ type nameWord struct {
 	isTime, isInstant bool
 	// isUTC marks the words that name that zone.
 	isUTC bool
+	// isDate marks the words for a day, and a name whose other words name no time.
+	isDate bool
 }
 
 // nameWords is an allowlist: any other word, as in expires_at and user.created_at, shows that a name dates something else.
 var nameWords = func() map[string]nameWord {
 	words := map[string]nameWord{}
 	for list, description := range map[string]nameWord{
-		`timestamp stamp datetime date ts epoch at when zeitstempel zeitpunkt datum fecha horodatage дата 日時 日付 日期 时间戳 일시`: {class: classOccurrence, isTime: true, isInstant: true},
-		`time dt on zeit uhrzeit hora heure tijd время 時刻 时间 시간`:                                                           {class: classOccurrence, isTime: true},
+		`date datum fecha дата 日付 日期`:                                                          {class: classOccurrence, isTime: true, isInstant: true, isDate: true},
+		`timestamp stamp datetime ts epoch at when zeitstempel zeitpunkt horodatage 日時 时间戳 일시`: {class: classOccurrence, isTime: true, isInstant: true},
+		`time dt on zeit uhrzeit hora heure tijd время 時刻 时间 시간`:                               {class: classOccurrence, isTime: true},
 		`event evt log logged audit activity access action operation record recorded entry message msg request req transaction
 			occurred generated emitted detected detection alert local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
 			us usec micros ns nano nanos str string meta metadata header id fields attributes source system`: {class: classOccurrence},
@@ -76,6 +79,7 @@ func classifyName(name []byte) (combined nameWord) {
 		}
 		combined = nameWord{
 			class: max(combined.class, word.class), isTime: combined.isTime || word.isTime, isInstant: combined.isInstant || word.isInstant, isUTC: combined.isUTC || word.isUTC,
+			isDate: word.isDate && !combined.isTime || combined.isDate && !word.isTime,
 		}
 	}
 	if !combined.isTime {

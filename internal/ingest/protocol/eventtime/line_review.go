@@ -16,9 +16,9 @@ const (
 	maxLineGap = 24 * time.Hour
 )
 
-// unknownZonePattern matches a zone that the grammar does not read: a full name, or an abbreviation that may be a word.
+// unknownZonePattern matches a zone that the grammar does not read: a full name, or an abbreviation that may be a word or is in lower case.
 var unknownZonePattern = regexp.MustCompile(`^\(?([A-Z][a-z.]+ ){1,3}(Standard|Daylight|Summer) Time\b|^\(?(MES?Z|H[NA]EC|` +
-	`([ECMP]|NP|PH|MY|TR|GS|AR|CLS?|CO|PE|VE|IRS|AF|UZ|MM|BRS|UY|WGS?|YEK|NOV|KRA|IRK|VLA|ALM)T)\b`)
+	`([ECMP]|NP|PH|MY|TR|GS|AR|CLS?|CO|PE|VE|IRS|AF|UZ|MM|BRS|UY|WGS?|YEK|NOV|KRA|IRK|VLA|ALM)T|[cmp][sd]t|edt|ces?t|jst)\b|^(utc|gmt) ?[-+]\d`)
 
 // labelWords introduce a time that a message mentions.
 var labelWords = func() map[string]bool {
@@ -64,9 +64,11 @@ func (c *LineClock) reviewLine(parser *Parser, line []byte, parts *timeParts, ha
 // if it is within a short header with a level, or continues a log whose timestamps follow words. Any other time of day in the line
 // makes the time that it inherits a guess.
 func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timeParts) bool {
-	clockOffset := findTimeOfDay(line[:min(len(line), maxHeaderBytes)])
-	if clockOffset < 0 {
-		return false
+	header := line[:min(len(line), maxHeaderBytes)]
+	clockOffset := findTimeOfDay(header)
+	hasTimeOfDay := clockOffset >= 0
+	if !hasTimeOfDay { // Other separators need a year.
+		clockOffset = findYearStart(header) + 1
 	}
 	hasLevel, isLabelled := false, false
 	for offset, wordCount := 0, 0; offset < clockOffset; offset++ {
@@ -84,6 +86,7 @@ func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timePa
 			} else if ok && gap <= time.Second {
 				return false
 			}
+			hasTimeOfDay = true
 			break
 		}
 		start := offset
@@ -95,7 +98,7 @@ func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timePa
 		hasLevel, wordCount = hasLevel || isLevel, wordCount+1
 		isLabelled = labelWords[string(bytes.ToLower(word))] || !hasLevel && bytes.HasPrefix(line[offset+1:], []byte(": "))
 	}
-	c.IsGuessed = c.HasTime
+	c.IsGuessed = c.IsGuessed || hasTimeOfDay && c.HasTime
 	return false
 }
 
@@ -113,16 +116,33 @@ func findTimeOfDay(text []byte) int {
 	return -1
 }
 
+// findYearStart returns the offset of the first 20 that starts a number of at least four digits, or -1.
+func findYearStart(text []byte) int {
+	for offset := 1; offset+len("2006") <= len(text); offset++ {
+		index := bytes.IndexByte(text[offset:len(text)-len("006")], '2')
+		if index < 0 {
+			break
+		}
+		if offset += index; text[offset+1] == '0' && isDigit(text[offset+2]) && isDigit(text[offset+3]) && !isDigit(text[offset-1]) {
+			return offset
+		}
+	}
+	return -1
+}
+
 // completeTimestamp applies the year, the half of the day and the zone that stand apart from a timestamp. before and after surround it.
 func (c *LineClock) completeTimestamp(parser *Parser, parts *timeParts, before, after []byte) {
-	next, hadYear, secondOfDay := bytes.TrimPrefix(after, []byte(" ")), parts.hasYear, parts.secondOfDay
+	next, hadYear, secondOfDay := after, parts.hasYear, parts.secondOfDay
+	for len(next) > 0 && (next[0] == ' ' || next[0] == '\t' || next[0] == '|') {
+		next = next[1:]
+	}
 	if !parts.hasYear && (len(before) >= len("2006") || len(next) > 0 && isDigit(next[0])) {
 		year, isCertain := findYear(parts, before, next, parser.ReceiptTime.Year())
 		if parts.year, parts.hasYear = year, year > 0; year > 0 && !isCertain && year != time.Unix(0, c.UnixNanos).UTC().Year() {
 			c.IsGuessed = true
 		}
 	}
-	if len(next) > len("p.") && next[1] == '.' { // The grammar reads the forms without points.
+	if len(next) >= len("pm") && (next[1] == '.' || hadYear && next[1]|0x20 == 'm') { // In syslog, a host name such as pm follows.
 		parts.applyMeridiem(next)
 	}
 	if parts.hasYear != hadYear || parts.secondOfDay != secondOfDay {
@@ -139,6 +159,15 @@ func (c *LineClock) completeTimestamp(parser *Parser, parts *timeParts, before, 
 		}
 	} else if bracketed := bytes.TrimPrefix(after, []byte("]")); bytes.HasPrefix(bracketed, []byte(" [")) || bytes.HasPrefix(bracketed, []byte("[")) {
 		if word, _, _ := bytes.Cut(bytes.TrimLeft(bracketed, " ["), []byte("]")); len(word) > 1 && (word[0] == '+' || word[0] == '-' || isZoneName(word)) {
+			zoneText, mayBeOther = word, !isZoneName(word)
+		}
+	}
+	word := next
+	if zoneText == nil && mayBeUnknownZone(next) {
+		if length := bytes.IndexAny(next, " \t|"); length >= 0 {
+			word = next[:length]
+		}
+		if isZoneName(word) || len(word) >= len("+5:30") && (word[0] == '+' || word[0] == '-') {
 			zoneText, mayBeOther = word, !isZoneName(word)
 		}
 	}
@@ -169,13 +198,17 @@ func findZoneValue(text []byte) []byte {
 	return nil
 }
 
-// mayBeUnknownZone is a fast test that every match of unknownZonePattern passes.
+// mayBeUnknownZone is a fast test that an offset, an abbreviation and every match of unknownZonePattern pass.
 func mayBeUnknownZone(text []byte) bool {
 	scanner := timestampScanner{rest: text}
 	scanner.scanByte('(')
 	word := scanner.scanLetters()
-	return len(word) > 0 && word[0] <= 'Z' &&
-		(strings.IndexByte("TZC", word[len(word)-1]) >= 0 || word[len(word)-1] > 'Z' && bytes.Contains(text[:min(len(text), maxTimestampBytes)], []byte(" Time")))
+	if len(word) == 0 {
+		return (scanner.peekByte(0) == '+' || scanner.peekByte(0) == '-') && isDigit(scanner.peekByte(1))
+	}
+	last := word[len(word)-1]
+	return len(word) <= len("AKST") && strings.IndexByte("tzc", last|0x20) >= 0 ||
+		word[0] <= 'Z' && last > 'Z' && bytes.Contains(text[:min(len(text), maxTimestampBytes)], []byte(" Time"))
 }
 
 // findYear returns the year of a timestamp without one, or 0: that of an equal date in the header, or else a year that stands alone

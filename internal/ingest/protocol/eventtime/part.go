@@ -14,6 +14,9 @@ const (
 	partZone partKind = iota + 1
 	// partPossibleZone has a name that is more often something else, so it counts only if its value is a zone.
 	partPossibleZone
+	// partOtherZone and partOtherTimeOfDay have further words in their names, so they may describe something other than the event.
+	partOtherZone
+	partOtherTimeOfDay
 	partYear
 	partMonth
 	partDay
@@ -45,8 +48,19 @@ var partFields = func() map[string]*Field {
 // LookupPart returns the description of a flattened name that holds a component of a time, such as its zone, or nil.
 func LookupPart(name []byte) *Field {
 	var buffer [maxFoldedNameBytes]byte
-	return partFields[string(foldName(&buffer, name))]
+	if field := partFields[string(foldName(&buffer, name))]; field != nil {
+		return field
+	}
+	switch last := foldName(&buffer, name[bytes.LastIndexByte(name, '.')+1:]); {
+	case bytes.Contains(last, []byte("timezone")), bytes.Contains(last, []byte("utcoffset")), bytes.HasSuffix(last, []byte("tz")):
+		return &otherZoneField
+	case bytes.Contains(last, []byte("time")):
+		return &otherTimeOfDayField
+	}
+	return nil
 }
+
+var otherZoneField, otherTimeOfDayField = Field{part: partOtherZone}, Field{part: partOtherTimeOfDay}
 
 // IsPart reports whether f is from LookupPart.
 func (f *Field) IsPart() bool { return f.part != 0 }
@@ -137,6 +151,9 @@ func (p *Parser) applyZone(parts *timeParts, text []byte) bool {
 		return true
 	}
 	zoned, isZone := matchWhole([]byte("2000-01-01 00:00:00 "), text)
+	if !isZone && bytes.IndexByte(text, ':') > 0 { // +5:30
+		zoned, isZone = matchWhole([]byte("2000-01-01 00:00:00 UTC"), text)
+	}
 	switch offsetSeconds, isAbbreviation := abbreviationOffsets[string(text)]; {
 	case isZone && zoned.hasOffset:
 		parts.offsetSeconds, parts.hasOffset = zoned.offsetSeconds, true
@@ -157,7 +174,8 @@ func (p *Parser) applyZone(parts *timeParts, text []byte) bool {
 // timestamp. A name may also be that of a user's zone beside a time in UTC, so a time that it changes is a guess.
 func (p *Parser) resolveWithZoneField(parts timeParts, zoneText []byte, mayBeOther bool) (unixNanos int64, hasTime, isGuessed bool) {
 	unixNanos, hasTime = p.resolveParts(&parts)
-	if !p.applyZone(&parts, zoneText) {
+	mayBeAmount := mayBeOther && len(zoneText) > 1 && zoneText[1]-'1' < 9 && bytes.IndexByte(zoneText, ':') < 0 // -1000, unlike -0800 and -10:00
+	if mayBeAmount || !p.applyZone(&parts, zoneText) {
 		return unixNanos, hasTime, !mayBeOther && p.hasDefaultZone()
 	}
 	zonedNanos, _ := p.resolveParts(&parts)

@@ -86,11 +86,14 @@ func (c *candidate) datesEvent() bool {
 // assembleTime joins a date and a time of day from different fields, unless one field that dates the event has both.
 func (s *Selector) assembleTime(candidates []candidate, r *reading) {
 	var date timeParts
-	dateIndex, hasDate := -1, false
+	dateIndex, hasDate, mayBeInstant := -1, false, false
 	if r.HasTime {
 		source := &candidates[r.index]
 		if r.joinedText == nil && r.UnixNanos%int64(zoneStep) == 0 {
 			date, hasDate = s.readDate(source)
+			// Under a name such as timestamp, midnight may be meant, and another field may have that instant in local time.
+			mayBeInstant = hasDate && !source.field.words.isDate
+			hasDate = hasDate && (!mayBeInstant || source.isLocal())
 		}
 		if hasDate {
 			dateIndex = r.index
@@ -104,6 +107,10 @@ func (s *Selector) assembleTime(candidates []candidate, r *reading) {
 		}
 	}
 	timeOfDay, timeIndex, hasTimeOfDay := s.findTimeOfDay(candidates, dateIndex)
+	isGuessed := !hasTimeOfDay && r.HasTime && dateIndex == r.index
+	if isGuessed { // Any time of day is more probable than midnight.
+		timeOfDay, hasTimeOfDay = s.findOtherTimeOfDay(candidates)
+	}
 	if !hasTimeOfDay {
 		return
 	}
@@ -115,7 +122,7 @@ func (s *Selector) assembleTime(candidates []candidate, r *reading) {
 	if timeOfDay.hasZone() && (!timeOfDay.hasPlaceholderDate() || timeOfDay.offsetSeconds != 0) {
 		date.offsetSeconds, date.hasOffset, date.zoneName = timeOfDay.offsetSeconds, timeOfDay.hasOffset, timeOfDay.zoneName
 	}
-	*r = reading{Selection: Selection{index: dateIndex}, parts: date, hasParts: true, isUTC: timeIndex >= 0 && candidates[timeIndex].field.words.isUTC}
+	*r = reading{Selection: Selection{index: dateIndex, IsGuessed: isGuessed || mayBeInstant}, parts: date, hasParts: true, isUTC: timeIndex >= 0 && candidates[timeIndex].field.words.isUTC}
 	if r.UnixNanos, r.HasTime = s.resolveParts(&date); dateIndex >= 0 && !candidates[dateIndex].datesEvent() {
 		r.HasTime, r.MayRecur = r.HasTime && !s.isFuture(r.UnixNanos), true
 	}
@@ -181,6 +188,15 @@ func (s *Selector) findTimeOfDay(candidates []candidate, dateIndex int) (timeOfD
 	return timeParts{secondOfDay: hour*secondsPerHour + max(minute, 0)*60 + max(second, 0)}, -1, hour >= 0
 }
 
+func (s *Selector) findOtherTimeOfDay(candidates []candidate) (timeOfDay timeParts, ok bool) {
+	for index := range candidates {
+		if timeOfDay, ok = matchTimeOfDay(candidates[index].value); ok {
+			return timeOfDay, true
+		}
+	}
+	return matchTimeOfDay(s.partTexts[partOtherTimeOfDay])
+}
+
 func (s *Selector) getZoneText() []byte {
 	if text := s.partTexts[partZone]; text != nil {
 		return text
@@ -209,6 +225,10 @@ func (s *Selector) applyParts(candidates []candidate, r *reading) {
 		r.UnixNanos, r.HasTime, isGuessed = s.resolveWithZoneField(completed, zoneText, s.partTexts[partZone] == nil)
 		r.IsGuessed, r.hasZoneField = r.IsGuessed || isGuessed, true
 		return
+	case s.partTexts[partOtherZone] != nil && s.hasDefaultZone():
+		localNanos, _ := s.resolveParts(&completed)
+		zonedNanos, _, isUnknown := s.resolveWithZoneField(completed, s.partTexts[partOtherZone], false)
+		r.IsGuessed = r.IsGuessed || isUnknown || zonedNanos != localNanos
 	}
 	if completed.hasYear != r.parts.hasYear || completed.secondOfDay != r.parts.secondOfDay || completed.hasOffset != r.parts.hasOffset {
 		r.parts = completed
@@ -240,6 +260,17 @@ func (c *candidate) isLocal() bool {
 	return isTimestamp && !parts.hasZone() && !c.field.words.isUTC && !c.field.hasZonePart
 }
 
+// contradictsTimeOfDay reports whether text is another time of day than the one in the selected value. One before 01:00 may be a duration.
+func (r *reading) contradictsTimeOfDay(candidates []candidate, text []byte) bool {
+	selected := *r
+	if r.joinedText != nil || bytes.IndexByte(text, ':') < 0 || !selected.parseParts(candidates) {
+		return false
+	}
+	other, isTimeOfDay := matchTimeOfDay(text)
+	difference := time.Duration(other.secondOfDay-selected.parts.secondOfDay) * time.Second
+	return isTimeOfDay && other.secondOfDay >= secondsPerHour && difference.Abs() > maxDisagreement && !isZoneDifference(difference, 0)
+}
+
 // compareCandidates marks r as guessed unless the other fields that date the event agree with it. One that shows its zone, or its
 // time of day, corrects it.
 func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
@@ -247,6 +278,11 @@ func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
 	isConfirmed, hasDisagreement := false, false
 	for index := range candidates {
 		other := &candidates[index]
+		if other.field.words.class == classObservation && index != r.index && !r.hasZoneField && !bytes.HasSuffix(source.value, []byte("Z")) {
+			// It is usually just after the event, so a difference of whole hours is more probably a zone than a delay.
+			observedNanos, isTime := s.readOtherTime(other)
+			hasDisagreement = hasDisagreement || isTime && isZoneDifference(time.Duration(observedNanos-r.UnixNanos), time.Minute) && source.isLocal()
+		}
 		if index == r.index || other.field.isPart || !other.datesEvent() && (!r.MayRecur || other.field.words.class != source.field.words.class) {
 			continue
 		}
@@ -257,11 +293,11 @@ func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
 			continue
 		}
 		isDate := false
-		if r.UnixNanos%int64(zoneStep) == 0 && !r.hasParts && r.joinedText == nil {
+		if r.UnixNanos%int64(zoneStep) == 0 && source.field.words.isDate && !r.hasParts && r.joinedText == nil {
 			_, isDate = s.readDate(source)
 		}
 		if !isTime { // Beside a date, it may be a time of day in an unknown form.
-			hasDisagreement = hasDisagreement || isDate && !other.field.words.isInstant
+			hasDisagreement = hasDisagreement || isDate && !other.field.words.isInstant || r.contradictsTimeOfDay(candidates, other.value)
 			continue
 		}
 		_, isOtherDate := s.readDate(other)

@@ -1,6 +1,7 @@
 package eventtime
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -82,7 +83,7 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 
 // AddPart adds the text of a value whose field is from LookupPart.
 func (s *Selector) AddPart(field *Field, text []byte) {
-	if s.partTexts[field.part] == nil && len(text) > 0 {
+	if s.partTexts[field.part] == nil && len(text) > 0 && (field.part != partOtherTimeOfDay || bytes.IndexByte(text[:min(len(text), len("15:"))], ':') > 0) {
 		s.partTexts[field.part], s.hasParts = s.copyText(text), true
 	}
 }

@@ -62,7 +62,10 @@ var reviewedTimes = map[string][]string{
 		// Times of other things
 		`{"ts":"2026-12-10T09:15:20Z","created_at":"2020-01-01T00:00:00Z","received_at":"2026-12-11T00:00:00Z","time":2500000000}`,
 		`{"_time":"2026-12-10T09:15:20Z","timestamp":"2020-01-01T00:00:00Z"}`, `{"created_at":"2026-12-10T09:15:20Z","amount":3}`,
+		`{"ts":"2026-12-10 09:15:20","response_time":12,"uptime":"10:00:00","user":{"tz":"UTC"}}`, `{"ts":"2026-12-10T09:15:20Z","time":"10:15:20"}`,
 		// Lines
+		"INFO a.b 20261210T070000 up\nERROR root 20261210T091520 lost", "2026-12-10 09:15:20 up\nbuilt in 2024", "2026-12-10 09:15:20|-1000|EUR",
+		`{"ts":"2026-12-10 09:15:20","offset":-1000}`,
 		"INFO shop.worker 2026-12-10 07:00:00,123 started\nERROR root 2026-12-10 09:15:20,123 connection lost",
 		"[INFO] a.b 2026-12-10 07:00:00 started\n[ERROR] root MainThread worker pool 2026-12-10 09:15:20 lost\n\tat a.B",
 		"host1 app.web 2026-12-10 07:00:00 started\nhost1 cron 2026-12-10 09:15:20 started", "2026-12-10 09:15:20 ERROR\nfailed at 2026-12-10 09:15:20",
@@ -77,21 +80,25 @@ var reviewedTimes = map[string][]string{
 		"csv:Date,Time,Time Zone\n2026-12-10,09:15:20,GMT-08:00", "csv:Date,Time,AM/PM\n2026-12-10,5:15:20,PM",
 		"date=2026-12-10 time=09:15:20 tz=-0800 action=deny", `tz=-08:00 ts="2026-12-10 09:15:20"`, "2026-12-10 09:15:20 [-0800] up",
 		"2026-12-10 5:15:20\u00a0PM up", "2026-12-10 5:15:20 p.\u00a0m. up", "2026-12-10 09:15:20\u00a0PST up", "2026-12-10 09:15:20 \u22120800 up",
+		"2026-12-10 09:15:20|-0800|up", "2026-12-10 09:15:20 -8:00 up", "2026-12-10 5:15:20  Pm up",
 		`{"Date":"2026-12-10","Time":"5:15:20\u00a0PM"}`,
 	},
 	evening + guessed: {
 		`{"time":"2026-12-10 09:15:20","timezone":"America/Los_Angeles"}`, `{"time":"2026-12-10 09:15:20","tz":"US/Pacific"}`, `{"time":"2026-12-10 09:15:20","zone":"PST"}`,
-		"ts=2026-12-10T09:15:20 timezone=America/Los_Angeles", "[2026-12-10 09:15:20] [PST] up",
+		"ts=2026-12-10T09:15:20 timezone=America/Los_Angeles", "[2026-12-10 09:15:20] [PST] up", "2026-12-10\t09:15:20\tPST\tup",
 	},
 	morning + guessed: {
 		`{"time":"2026-12-10 09:15:20","tz":"CST"}`, `{"time":"2026-12-10 09:15:20","timezone":"Mars/Olympus"}`, `{"time":"2026-12-10 09:15:20","timezoneOffset":480}`,
 		`{"timestamp":"2026-12-10T09:15:20Z","event_time":"2026-12-08T01:02:03Z"}`, `{"created_at":"2026-12-10T09:15:20Z","message":"login"}`,
 		`{"created_at":"2026-12-10T09:15:20Z","started_at":"2026-12-12T00:01:00Z"}`, `{"time":1796894120}`,
+		"csv:Date,Start Time,End Time\n2026-12-10 00:00:00,09:15:20,10:00:00", "csv:Date,Login Time\n2026-12-10 00:00:00,09:15:20", "csv:Date,Time\n2026-12-10 09:15:20,11:00:00",
+		`{"ts":"2026-12-10 09:15:20","host":{"timezone":"Asia/Tokyo"}}`, `{"ts":"2026-12-10 09:15:20","received_at":"2026-12-10T17:15:21Z"}`, "2026-12-10 09:15:20 pst up",
 		"ERROR root 2026-12-10 09:15:20 lost", "2026-12-10 09:15:20 Pacific Standard Time up", "2026-12-10 09:15:20 MEZ up",
 		"2026-12-10 09:15:20 started\n11:00:00 stopped", "2026-12-10 09:15:20 started\nstopped at 2026-12-10 11:00:00", "2026-12-10 09:15:20 up\nretry job 2026-12-10 11:00:00 queued",
 		"INFO a.b 2026-12-10 09:15:20 up\nERROR valid until 2026-12-10 11:00:00 only", "2026-12-10 09:15:20 up\n10 grudnia 2026 11:00:00 down",
 	},
 	"2026-12-10 00:00:00" + guessed: {`{"date":"2026-12-10 00:00:00","time":91520}`},
+	"2026-12-10 00:00:00":           {`{"timestamp":"2026-12-10T00:00:00Z","hour":9,"time":12}`, `{"ts":1796860800,"time":"09:00:00"}`},
 	"2005-11-09 12:01:01": {
 		"- 1131566461 2005.11.09 dn228 Nov 9 12:01:01 dn228/dn228 crond: closed", "csv:Year,Month,Day,Time\n2005,Nov,9,12:01:01", `{"year":2005,"time":"Nov  9 12:01:01"}`,
 	},
