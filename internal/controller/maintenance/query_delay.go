@@ -15,17 +15,17 @@ import (
 // Invariant: no tenant's query_timeout keeps the deleted or expired data of another. A query that then misses an object starts again
 // on a newer snapshot.
 type queryDelays struct {
-	// limits has the tenants that exist, by incarnation.
-	limits         map[uint64]*tenant.Limits
+	// tenants has those that exist, by incarnation.
+	tenants        map[uint64]*tenant.Tenant
 	longestTimeout time.Duration
 	getTime        func() clustertime.Reading
 }
 
 // newQueryDelays needs a view that is newer than the garbage records.
 func newQueryDelays(view *clusterview.View, getTime func() clustertime.Reading) queryDelays {
-	delays := queryDelays{limits: make(map[uint64]*tenant.Limits, view.GetTenantCount()), getTime: getTime}
+	delays := queryDelays{tenants: make(map[uint64]*tenant.Tenant, view.GetTenantCount()), getTime: getTime}
 	for owner := range view.Tenants() {
-		delays.limits[owner.Incarnation] = &owner.Limits
+		delays.tenants[owner.Incarnation] = owner
 		delays.longestTimeout = max(delays.longestTimeout, owner.Limits.QueryTimeout.Duration())
 	}
 	return delays
@@ -40,20 +40,26 @@ func (d queryDelays) listDelays(record metastore.GarbageRecord) []time.Duration 
 	for index := range delays {
 		if record.Tenants == nil || record.Tenants.Owners[index] == 0 {
 			delays[index] = sharedDelay
-		} else if limits := d.limits[record.Tenants.Owners[index]]; limits != nil {
-			delays[index] = limits.QueryTimeout.Duration()
+		} else if owner := d.tenants[record.Tenants.Owners[index]]; owner != nil {
+			delays[index] = owner.Limits.QueryTimeout.Duration()
 		}
 	}
 	return delays
 }
 
 // computeSharedDelay returns the longest timeout of the sharers, or 0 once one of them is deleted or its data may have expired.
+// It is at most the timeout of each sharer that has deleted events since the oldest commit of the objects.
 func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants) (delay time.Duration) {
 	var shortestRetention time.Duration
+	maxDelay := d.longestTimeout
 	for index, incarnation := range tenants.Sharers {
-		limits := d.limits[incarnation]
-		if limits == nil {
+		sharer := d.tenants[incarnation]
+		if sharer == nil {
 			return 0
+		}
+		limits := &sharer.Limits
+		if sharer.DeletionSnapshot > tenants.FirstExpiryRevision {
+			maxDelay = min(maxDelay, limits.QueryTimeout.Duration())
 		}
 		delay = max(delay, limits.QueryTimeout.Duration())
 		if retention := limits.GetShortestRetention().Duration(); index == 0 || retention < shortestRetention {
@@ -63,5 +69,5 @@ func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants) (delay
 	if tenants.FirstExpiryRevision <= d.getTime().FindRevisionOlderThan(shortestRetention) {
 		return 0
 	}
-	return delay
+	return min(delay, maxDelay)
 }
