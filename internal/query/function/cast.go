@@ -14,10 +14,10 @@ import (
 type converter func(value.Value) (value.Value, bool)
 
 func registerCasts() {
-	// The binder applies this to a Boolean in a numeric aggregate, or beside a number.
+	// The binder applies this to a Boolean in a numeric aggregate, and to the operands of its comparison with what may be a number.
 	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if a[0].Kind == value.Bool {
-			return value.NewInt(a[0].Bits)
+		if boolean := a[0].ReadBeside(value.Bool); boolean.Kind == value.Bool {
+			return value.NewInt(boolean.Bits)
 		}
 		return a[0]
 	}})

@@ -30,6 +30,12 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	// A predicate counts as 0 or 1 beside a number.
 	countsPredicates := isComparison && arguments[0].staticType == function.Boolean &&
 		slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.AsNumber().IsNumber() })
+	if isComparison && definition.Result == function.Boolean && name != "has_value" && mayComparePredicateWithNumber(arguments) {
+		for index, argument := range arguments {
+			arguments[index] = b.newCall("boolean to integer", argument.offset, argument)
+		}
+		return
+	}
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
 		switch known := argument.staticType; {
@@ -56,6 +62,15 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 			arguments[index] = b.readTime(argument)
 		}
 	}
+}
+
+// mayComparePredicateWithNumber reports whether a comparison of operands[0] with the others has a predicate on one side, and on the
+// other a value that only the row shows to be a number or a boolean.
+func mayComparePredicateWithNumber(operands []*Expression) bool {
+	isPredicate := func(e *Expression) bool { return e.Operation != Constant && e.staticType == function.Boolean }
+	mayBeNumber := func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Boolean }
+	return !findKnownType(operands).IsTemporal() &&
+		(isPredicate(operands[0]) && slices.ContainsFunc(operands[1:], mayBeNumber) || mayBeNumber(operands[0]) && slices.ContainsFunc(operands[1:], isPredicate))
 }
 
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
