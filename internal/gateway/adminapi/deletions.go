@@ -23,6 +23,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -48,6 +49,12 @@ func (a *API) createDeletion(w http.ResponseWriter, r *http.Request, caller auth
 	if err := httpapi.ReadJSON(r, &request); err != nil {
 		return err
 	}
+	if caller.IsSuspended {
+		if request.DryRun {
+			return apierror.New(apierror.Forbidden, "tenant_suspended", "tenant %q is suspended, and a dry run is a query", caller.ID)
+		}
+		count = omitStoredValues(count)
+	}
 	if err := cmp.Or(validateDeletion(request), a.requireClusterVersion3("events can be deleted")); err != nil {
 		return err
 	}
@@ -68,6 +75,19 @@ func (a *API) createDeletion(w http.ResponseWriter, r *http.Request, caller auth
 		return err
 	}
 	return httpapi.WriteJSON(w, http.StatusOK, d.reply)
+}
+
+// omitStoredValues returns count without the messages that can quote events, for a tenant that may delete events but not read them.
+func omitStoredValues(count EventCounter) EventCounter {
+	return func(ctx context.Context, caller auth.Caller, filter api.EventFilter, prepare func(*queryclient.Request)) (int64, *queryclient.Response, error) {
+		matchedCount, response, err := count(ctx, caller, filter, prepare)
+		if err == nil {
+			response.Result.Warnings = nil
+		} else if failure := apierror.From(err); failure.Class == apierror.Invalid {
+			err = apierror.New(failure.Class, failure.Code, "the events could not be counted, and the cause is not shown while tenant %q is suspended", caller.ID)
+		}
+		return matchedCount, response, err
+	}
 }
 
 func validateDeletion(request api.DeletionRequest) error {
@@ -249,10 +269,20 @@ func (d *deletionCall) newControllerRequest(described api.Deletion) (request *ca
 	return request, err
 }
 
+// callController follows the controller through elections. That recognizes a repeated request by the ID of its deletion.
 func (d *deletionCall) callController(ctx context.Context, request *catalogclient.DeletionRequest) (snapshot int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, hideTimeout)
 	defer cancel()
-	return d.Catalog.CreateDeletion(ctx, request)
+	for backoff := (retry.Backoff{}); ; {
+		if snapshot, err = d.Catalog.CreateDeletion(ctx, request); err == nil {
+			return snapshot, nil
+		}
+		failure := apierror.From(err)
+		mayBeReplaced := failure.Class == apierror.Fenced || failure.Class == apierror.Unavailable && failure.Code != "object_store_unavailable"
+		if !mayBeReplaced || !backoff.Wait(ctx) {
+			return 0, err
+		}
+	}
 }
 
 // confirmDeletion returns nil once no query can read a snapshot from before the tenant's last deletion. Each query passes a gateway

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -34,9 +35,19 @@ func (c *Client) WaitForCommits(ctx context.Context, owner tenant.Ref) (snapshot
 	return c.callWait(ctx, CommitWaitProcedure, owner)
 }
 
+// callWait repeats the call on the current view until a catalog answers, since one wait can span the restarts of all that it asked.
 func (c *Client) callWait(ctx context.Context, procedure rpc.Procedure[tenant.Ref, Version], owner tenant.Ref) (snapshot int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, IngestWaitTimeout+time.Second)
 	defer cancel()
+	for backoff := (retry.Backoff{}); ; {
+		snapshot, isAnswered, err := c.callWaitOnce(ctx, procedure, owner)
+		if isAnswered || !backoff.Wait(ctx) {
+			return snapshot, err
+		}
+	}
+}
+
+func (c *Client) callWaitOnce(ctx context.Context, procedure rpc.Procedure[tenant.Ref, Version], owner tenant.Ref) (snapshot int64, isAnswered bool, err error) {
 	type outcome struct {
 		version *Version
 		err     error
@@ -54,10 +65,10 @@ func (c *Client) callWait(ctx context.Context, procedure rpc.Procedure[tenant.Re
 	for range catalogs {
 		switch result := <-outcomes; {
 		case result.err == nil:
-			return result.version.Snapshot, nil
+			return result.version.Snapshot, true, nil
 		case apierror.HasCode(result.err, CodeIngestNotVisible), apierror.From(result.err).Class == apierror.Throttled:
-			err = result.err
+			isAnswered, err = true, result.err
 		}
 	}
-	return 0, err
+	return 0, isAnswered, err
 }
