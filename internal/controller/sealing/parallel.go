@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -8,25 +9,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/manifest"
 )
 
 const (
 	// rewriteConcurrency overlaps the requests to the bucket. The swaps run one at a time.
 	rewriteConcurrency = 8
-	// maxFailureCount ends a sweep while the bucket is unavailable.
+	// maxFailureCount ends a sweep while the bucket is unavailable. Lost and corrupt manifests do not count, since they fail in every sweep.
 	maxFailureCount = 64
 )
 
 // RewriteEach calls rewrite concurrently for each element, and returns the first error. One failure does not stop the others, and
 // [swap.ErrInputChanged] is none, because the caller's next plan has the new inputs.
 func RewriteEach[Element any](ctx context.Context, elements []Element, rewrite func(Element) error) error {
-	var mutex sync.Mutex // guards failures
-	var failures []error
+	var mutex sync.Mutex // guards firstErr and transientCount
+	var firstErr error
+	transientCount := 0
 	var group errgroup.Group
 	group.SetLimit(rewriteConcurrency)
 	for _, element := range elements {
 		mutex.Lock()
-		isAbandoned := len(failures) >= maxFailureCount
+		isAbandoned := transientCount >= maxFailureCount
 		mutex.Unlock()
 		if isAbandoned || ctx.Err() != nil {
 			break
@@ -35,13 +38,13 @@ func RewriteEach[Element any](ctx context.Context, elements []Element, rewrite f
 			if err := rewrite(element); err != nil && !errors.Is(err, swap.ErrInputChanged) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				failures = append(failures, err)
+				if firstErr = cmp.Or(firstErr, err); !manifest.IsDamaged(err) {
+					transientCount++
+				}
 			}
 			return nil
 		})
 	}
-	if _ = group.Wait(); len(failures) > 0 { // No call returns an error.
-		return failures[0]
-	}
-	return ctx.Err()
+	_ = group.Wait() // No call returns an error.
+	return cmp.Or(firstErr, ctx.Err())
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // These bound a cycle's wait for a catalog or a lookup. The first is the most that one tenant can delay the others by. The second is
@@ -49,6 +51,17 @@ func (r *record) computeAttemptID() [16]byte {
 	return [16]byte(hash[:])
 }
 
+// recoverTenant sets the tenant of a record whose header is unreadable, if it still has both the ID and the incarnation of one in view.
+// A quarantined record without a tenant may be any tenant's, so that no tenant's events are known to be complete.
+func (r *record) recoverTenant(view *clusterview.View) {
+	if r.Tenant.IsZero() {
+		named := batch.ReadUnverifiedTenant(r.payload)
+		if owner, exists := view.GetTenant(named.ID); exists && owner.Ref() == named {
+			r.Tenant = named
+		}
+	}
+}
+
 // selectWinners drops the copies that lose their claim and the records of deleted tenants.
 // It keeps the records whose header is unreadable or whose claim is deferred: they are claimed when they are replayed.
 func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records []record) (winners []record, err error) {
@@ -79,6 +92,7 @@ func (w *writer) selectWinners(ctx context.Context, scope *claimScope, records [
 	attemptWinners, winners, view := locations[len(claims):], records[:0], w.Views.GetView()
 	for _, r := range records {
 		if r.err != nil {
+			r.recoverTenant(view)
 			winners = append(winners, r)
 			continue
 		}

@@ -58,6 +58,11 @@ func Read(ctx context.Context, store Store, manifest packmeta.Entry) ([]packmeta
 	return Decode(manifest, data)
 }
 
+// IsDamaged reports whether err is about one lost or corrupt object, and so says nothing about the reads of others.
+func IsDamaged(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrInvalidRange)
+}
+
 // Index is a copy of the metastore's entries. catalog.Replica implements it.
 type Index interface {
 	// Sync waits until the copy has every transaction that was committed before the call.
@@ -100,13 +105,14 @@ func ReadSnapshot(ctx context.Context, index Index, store Store, isKnown func(ob
 
 func readManifests(ctx context.Context, store Store, manifests []packmeta.Entry, visit func(object string, entries []packmeta.Entry)) map[string]error {
 	failures := map[string]error{}
-	var mutex sync.Mutex // guards failures
+	transientCount := 0
+	var mutex sync.Mutex // guards failures and transientCount
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
 	for _, manifest := range manifests {
 		group.Go(func() error {
 			mutex.Lock()
-			isAbandoned := len(failures) >= maxFailureCount
+			isAbandoned := transientCount >= maxFailureCount
 			mutex.Unlock()
 			var entries []packmeta.Entry
 			err := errNotRead
@@ -119,7 +125,9 @@ func readManifests(ctx context.Context, store Store, manifests []packmeta.Entry,
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			failures[manifest.Object] = err
+			if failures[manifest.Object] = err; !IsDamaged(err) {
+				transientCount++
+			}
 			return nil
 		})
 	}

@@ -166,9 +166,29 @@ func DecodeHeader(record []byte) (Header, error) {
 // GetRequestID returns the request ID of a record that is known to be intact.
 func GetRequestID(record []byte) RequestID { return RequestID(record[2:]) }
 
+// fixedBytes is the size of the version, the table code and the request ID.
+const fixedBytes = 2 + len(RequestID{})
+
+// ReadUnverifiedTenant returns the tenant that a record names even if DecodeHeader fails. It may be any value if the record is damaged.
+func ReadUnverifiedTenant(record []byte) tenant.Ref {
+	if len(record) < fixedBytes {
+		return tenant.Ref{}
+	}
+	input := reader{data: record, offset: fixedBytes}
+	_, owner, _ := input.readStream()
+	return owner
+}
+
+// readStream reads the fields after the request ID. REQUIRES: r.data starts with the record.
+func (r *reader) readStream() (table tenant.Table, owner tenant.Ref, err error) {
+	table, err = tenant.DecodeTable(r.data[1], func() string { return string(r.readBytes(r.readCount(tenant.MaxTableNameLength))) })
+	owner.Incarnation = r.readUvarint()
+	owner.ID = string(r.readBytes(r.readCount(math.MaxUint8)))
+	return table, owner, err
+}
+
 // decodeEnvelope returns the sections as they are stored, so the main one is compressed.
 func decodeEnvelope(record []byte) (header Header, stored recordBody, err error) {
-	const fixedBytes = 2 + len(RequestID{})
 	if len(record) < fixedBytes+checksumBytes {
 		return Header{}, stored, fmt.Errorf("%w: length %d is too short", ErrCorruptRecord, len(record))
 	}
@@ -181,9 +201,7 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	}
 	header.RequestID = GetRequestID(content)
 	input := reader{data: content, offset: fixedBytes}
-	header.Table, err = tenant.DecodeTable(content[1], func() string { return string(input.readBytes(input.readCount(tenant.MaxTableNameLength))) })
-	header.Tenant.Incarnation = input.readUvarint()
-	header.Tenant.ID = string(input.readBytes(input.readCount(math.MaxUint8)))
+	header.Table, header.Tenant, err = input.readStream()
 	header.RowCount = input.readCount(maxBodyBytes)
 	if record[0] >= 2 {
 		header.ReceiptTime = int64(input.readUvarint())
