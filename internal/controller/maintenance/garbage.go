@@ -68,7 +68,11 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return nil, err
 	}
-	delays := newQueryDelays(view, c.getTime)
+	pendingDeletions, err := c.store.ListPendingDeletions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	delays := newQueryDelays(view, pendingDeletions, c.getTime)
 
 	var syncErr error
 	readLoggedRevision := sync.OnceValue(func() (revision int64) {

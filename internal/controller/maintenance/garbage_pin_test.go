@@ -34,6 +34,10 @@ func (garbageStore) ListGarbage(context.Context) ([]metastore.GarbageRecord, err
 
 func (garbageStore) ListBackups(context.Context) ([]recovery.Backup, error) { return nil, nil }
 
+func (garbageStore) ListPendingDeletions(context.Context) ([]metastore.DeletionRecord, error) {
+	return nil, nil
+}
+
 type emptyViews struct{ Views }
 
 func (emptyViews) Refresh(context.Context) (*clusterview.View, error) {

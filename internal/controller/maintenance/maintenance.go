@@ -27,6 +27,7 @@ type Store interface {
 	DeleteGarbage(ctx context.Context, records []metastore.GarbageRecord) error
 	AdvancePayloadEpoch(ctx context.Context, from clusterview.PayloadEpochs) error
 	ListBackups(ctx context.Context) ([]recovery.Backup, error)
+	ListPendingDeletions(ctx context.Context) ([]metastore.DeletionRecord, error)
 }
 
 // Entries is the catalog's index.

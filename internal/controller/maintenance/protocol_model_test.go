@@ -266,6 +266,10 @@ func (c *modelCatalog) ListGarbage(context.Context) (records []metastore.Garbage
 	return records, nil
 }
 
+func (c *modelCatalog) ListPendingDeletions(context.Context) ([]metastore.DeletionRecord, error) {
+	return nil, nil
+}
+
 func (c *modelCatalog) ListBackups(context.Context) (backups []recovery.Backup, _ error) {
 	c.request(func() {
 		for _, backup := range c.backups {

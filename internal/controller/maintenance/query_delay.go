@@ -15,17 +15,23 @@ import (
 // Invariant: no tenant's query_timeout keeps the deleted or expired data of another. A query that then misses an object starts again
 // on a newer snapshot.
 type queryDelays struct {
-	// tenants has those that exist, by incarnation.
-	tenants        map[uint64]*tenant.Tenant
+	// limits has the tenants that exist, by incarnation.
+	limits map[uint64]*tenant.Limits
+	// cleanSnapshots has the last revision whose garbage a pending deletion waits for, by the incarnation of its tenant.
+	cleanSnapshots map[uint64]int64
 	longestTimeout time.Duration
 	getTime        func() clustertime.Reading
 }
 
 // newQueryDelays needs a view that is newer than the garbage records.
-func newQueryDelays(view *clusterview.View, getTime func() clustertime.Reading) queryDelays {
-	delays := queryDelays{tenants: make(map[uint64]*tenant.Tenant, view.GetTenantCount()), getTime: getTime}
+func newQueryDelays(view *clusterview.View, pendingDeletions []metastore.DeletionRecord, getTime func() clustertime.Reading) queryDelays {
+	delays := queryDelays{limits: make(map[uint64]*tenant.Limits, view.GetTenantCount()), cleanSnapshots: map[uint64]int64{}, getTime: getTime}
+	for _, deletion := range pendingDeletions {
+		incarnation := deletion.Tenant.Incarnation
+		delays.cleanSnapshots[incarnation] = max(delays.cleanSnapshots[incarnation], deletion.CleanSnapshot)
+	}
 	for owner := range view.Tenants() {
-		delays.tenants[owner.Incarnation] = owner
+		delays.limits[owner.Incarnation] = &owner.Limits
 		delays.longestTimeout = max(delays.longestTimeout, owner.Limits.QueryTimeout.Duration())
 	}
 	return delays
@@ -35,30 +41,29 @@ func newQueryDelays(view *clusterview.View, getTime func() clustertime.Reading) 
 func (d queryDelays) listDelays(record metastore.GarbageRecord) []time.Duration {
 	delays, sharedDelay := make([]time.Duration, len(record.Objects)), d.longestTimeout
 	if record.Tenants != nil { // It is nil below cluster version 3.
-		sharedDelay = d.computeSharedDelay(record.Tenants)
+		sharedDelay = d.computeSharedDelay(record.Tenants, record.Revision)
 	}
 	for index := range delays {
 		if record.Tenants == nil || record.Tenants.Owners[index] == 0 {
 			delays[index] = sharedDelay
-		} else if owner := d.tenants[record.Tenants.Owners[index]]; owner != nil {
-			delays[index] = owner.Limits.QueryTimeout.Duration()
+		} else if limits := d.limits[record.Tenants.Owners[index]]; limits != nil {
+			delays[index] = limits.QueryTimeout.Duration()
 		}
 	}
 	return delays
 }
 
 // computeSharedDelay returns the longest timeout of the sharers, or 0 once one of them is deleted or its data may have expired.
-// It is at most the timeout of each sharer that has deleted events since the oldest commit of the objects.
-func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants) (delay time.Duration) {
+// It is at most the timeout of each sharer whose deletion of events waits for the objects.
+func (d queryDelays) computeSharedDelay(tenants *packmeta.GarbageTenants, swapRevision int64) (delay time.Duration) {
 	var shortestRetention time.Duration
 	maxDelay := d.longestTimeout
 	for index, incarnation := range tenants.Sharers {
-		sharer := d.tenants[incarnation]
-		if sharer == nil {
+		limits := d.limits[incarnation]
+		if limits == nil {
 			return 0
 		}
-		limits := &sharer.Limits
-		if sharer.DeletionSnapshot > tenants.FirstExpiryRevision {
+		if swapRevision <= d.cleanSnapshots[incarnation] {
 			maxDelay = min(maxDelay, limits.QueryTimeout.Duration())
 		}
 		delay = max(delay, limits.QueryTimeout.Duration())

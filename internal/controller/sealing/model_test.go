@@ -362,6 +362,10 @@ type termStore struct {
 	ownTerm int64
 }
 
+func (termStore) ListPendingDeletions(context.Context) ([]metastore.DeletionRecord, error) {
+	return nil, nil
+}
+
 func (s termStore) transactFenced(ctx context.Context, name string, apply func() error) error {
 	return s.transact(ctx, fmt.Sprint(name, s.ownTerm), func() error {
 		if s.ownTerm != s.term {
