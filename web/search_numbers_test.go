@@ -50,6 +50,19 @@ func testFollowedCount(t *testing.T, cluster *devclustertest.Cluster) {
 		s.waitForCount(".event", 1)
 		requireOneCount(t, "1 event", 1)
 	})
+	s.runCase("full list of delayed events", func(t *testing.T) {
+		start := now.Add(-5 * time.Hour).Truncate(time.Second)
+		s.ingestEvents(tenant.Logs, fields{"_time": start.Add(time.Microsecond), "message": "backfill"})
+		s.loadRoute("search?q=backfill&from=1h&follow=1")
+		s.waitForText(".status-line .badge", "live")
+		events := make([]fields, 1000)
+		for index := range events {
+			events[index] = fields{"_time": start.Add(time.Duration(index) * (time.Second + 1)), "message": "backfill"}
+		}
+		s.ingestEvents(tenant.Logs, events...)
+		s.waitForCount(".event", len(events))
+		requireOneCount(t, "1,000 events", len(events))
+	})
 }
 
 func testSidebarScope(t *testing.T, cluster *devclustertest.Cluster) {

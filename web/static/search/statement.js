@@ -123,7 +123,7 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
 /** Returns search restricted to the events from start on, and those at earlierTimes.
  * @param {string} search @param {string} start @param {string[]} earlierTimes */
 export function addTimeFilter(search, start, earlierTimes) {
-  const terms = [`_time:>=${start}`, ...new Set(earlierTimes.map((time) => `_time:[${time} TO ${time}]`))];
+  const terms = [`_time:>=${start}`, ...new Set(earlierTimes.map((time) => `_time:=${time}`))];
   return appendTerm(search, `(${terms.join(' OR ')})`);
 }
 
