@@ -30,7 +30,7 @@ func TestBrowser(t *testing.T) {
 			"keys and deletions": testKeysAndDeletions, "service map": testServiceMap,
 			"key change": testKeyChange, "dashboard range": testDashboardRange, "compared rows": testComparedRows, "variable values": testVariableValues,
 			"followed count": testFollowedCount, "sidebar scope": testSidebarScope, "service requests": testServiceRequests,
-			"administration": testAdministration, "click during refresh": testClickDuringRefresh,
+			"administration": testAdministration, "click during refresh": testClickDuringRefresh, "silence erasure": testSilenceErasure,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
