@@ -166,7 +166,11 @@ func (s *Server) checkNodeReady(ctx context.Context) error {
 	if err := s.checkConfiguration(); err != nil {
 		return err
 	}
-	return s.nodeReadiness.Call(ctx)
+	err := s.nodeReadiness.Call(ctx)
+	if err == nil {
+		s.startup.isDone.Store(true) // A load balancer's first probe may come during an outage.
+	}
+	return err
 }
 
 // checkQueryPath returns nil if new events can become visible.
