@@ -6,4 +6,4 @@
 - **Fix:** the restore reads the ends of every pack that the restored store does not name. A manifest with an earlier lease may be an older orphan, so its entries count only if they fit into the sums of the collected manifest.
 - **Left:** a pack that was unsealed after the restored revision and not sealed again is in no manifest.
 - **Cost:** two to four small reads for each unreferenced pack, in a restore without the whole log.
-- **Tests:** `TestRestoreOfAnOldFileFindsALaterManifestWithAnEarlierLease`, `TestEarlierOrphanManifestRevivesNoReplacedPack`.
+- **Tests:** `TestRestoreOfAnOldFileFindsALaterManifestWithAnEarlierLease`, `TestEarlierOrphanManifestRevivesNoReplacedPack`, `TestKnownBugForcedRestoreDropsAPackThatWasUnsealedSince`.

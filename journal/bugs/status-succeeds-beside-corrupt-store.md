@@ -7,4 +7,4 @@
   Reading every object at each start was rejected: a rolling restart would take as long as reading the bucket.
 - **Left:** a few corrupt objects, or a disk that goes bad while it runs, are found only by the scrub and by `zorvane verify`. Readers do not report a corrupt copy.
 - **Cost:** up to 512 reads of 64 KiB for each start of a store.
-- **Test:** `TestRestartedStoreIsReadyOnlyAfterItsCorruptCopiesAreReplaced`.
+- **Tests:** `TestRestartedStoreIsReadyOnlyAfterItsCorruptCopiesAreReplaced`, `TestKnownBugStatusSucceedsBesideACopyThatIsCorruptedWhileItsStoreRuns`.
