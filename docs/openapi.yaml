@@ -746,6 +746,7 @@ paths:
     get:
       operationId: listSilences
       summary: List the silences that have not ended.
+      description: "A value that a deletion of events has hidden is `[erased]`. The silence still applies."
       tags: [alerts]
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/SilenceList"}}}}
@@ -1637,7 +1638,7 @@ components:
         evaluated_through: {type: string, format: date-time, description: The end of the last evaluated window.}
         firing_count: {type: integer}
         pending_count: {type: integer}
-        truncated_count: {type: integer, description: Rows of the last result beyond the limit on instances.}
+        truncated_count: {type: integer, description: "Rows of the last result beyond the limit on instances, or with the labels of another."}
         undelivered_count: {type: integer, description: Instances with a notification that is neither delivered nor silenced.}
         delivery_error: {type: string}
         updated_at: {type: string, format: date-time}

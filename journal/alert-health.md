@@ -44,3 +44,31 @@ With every run made, a rule whose queries take longer than `every` would settle 
 
 For other tables' history, a snapshot for each table in the tenant's record would have changed the metastore's check, the controller's stage and a format that older nodes rewrite.
 Advancing the instance's snapshot past unrelated deletions changes none of them.
+
+## The simulation
+
+`TestSimulatedRule` runs real evaluators on a fake clock, against a fake metastore, workers and receivers. It compares what the receivers get with the true incidents, not with a second run, which would share
+a bug without a fault. Half of the seeds have only faults that end within 120 runs, and there a report of a loss is a failure too. 2,000 seeds passed, in 120 s on 3 cores.
+
+Each old bug was put back as a small change of the new code:
+
+| bug | failing seeds of 100 |
+|---|---|
+| The state is not read again after a failed write | 20 |
+| A group key from a subquery is a value | 100 |
+| An edit goes back to an earlier window | 32 |
+| An edit discards the missed windows | 31 |
+| A catch-up steps by half of `range` | 41 |
+| `for` counts across windows without a result | 3 |
+| A full state drops instead of waiting | 2 |
+| A deletion strips undelivered labels | 12 |
+| Failed and skipped windows are not reported | 23 |
+| Five minutes without a result are not reported | 3 |
+| Rows beyond the limit are not reported | 2 |
+| A drop is not reported | 7 |
+| A replaced destination gets no resolution | 32 |
+| An active instance keeps deleted labels without a limit | 1 |
+| Erasure runs only after an evaluation | 1 |
+
+The first version missed four of these in 100 seeds: the first, the sixth, the eleventh and the last. Frequent edits and moves restarted a stuck rule before the check, and one report of a drop excused every earlier
+loss. It now has seeds with rare and long faults, and one fixed sequence at the end. The rarest bugs also have a test of their own, since CI runs only 40 seeds.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -171,7 +172,7 @@ func testPendingAndFailingRule(a *alertingTenant) {
 	require.Equal(a.t, api.AlertFiring, failed.Instances[0].State)
 	require.Len(a.t, failed.Instances, 1)
 	a.waitForNotifications("cart firing", " firing")
-	health := a.receiver.List()[1]
+	health := slices.DeleteFunc(a.receiver.List(), func(n notifytest.Notification) bool { return n.Labels["service"] == "cart" })[0]
 	require.Equal(a.t, map[string]string{"alertname": "errors", "zorvane_tenant": a.id, "zorvane_health": "degraded"}, health.Labels)
 	require.Contains(a.t, health.Annotations, "failed_windows")
 	require.NotContains(a.t, fmt.Sprint(health), "cart")

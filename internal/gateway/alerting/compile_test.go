@@ -88,6 +88,7 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 	for _, clauses := range []string{
 		"WHERE job = 'backup' AND _time > now() - INTERVAL 24 HOUR HAVING n = 0", "WHERE now() - INTERVAL 1 DAY <= _time OR level = 'fatal'",
 		"WHERE _time BETWEEN now() - INTERVAL 1 DAY AND now()", "HAVING max(_time) < now() - INTERVAL 1 DAY",
+		"HAVING now() - max(_time) > INTERVAL 1 DAY", "WHERE _time > (SELECT min(last) FROM (SELECT max(_time) AS last FROM spans GROUP BY name) WHERE last < now() - INTERVAL 1 DAY)",
 		"HAVING n > count(*) FILTER (WHERE _time > now() - INTERVAL 1 DAY)", "HAVING n > (SELECT count(*) FROM spans WHERE _time > now() - INTERVAL 1 DAY)",
 	} {
 		definition := api.AlertRule{SQL: "SELECT count(*) AS n FROM logs " + clauses}

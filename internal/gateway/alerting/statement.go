@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -54,19 +55,33 @@ func analyzeStatement(definition *api.AlertRule) (statementAnalysis, error) {
 func findOldestBound(compiled *plan.Plan) (age time.Duration) {
 	for _, stage := range compiled.Stages {
 		stage.WalkExpressions(func(e *plan.Expression) {
-			if e.Operation != plan.Call || e.Kernel.Comparison == nil || !e.Arguments[1].IsTime() {
+			if e.Operation != plan.Call || e.Kernel.Comparison == nil {
 				return
 			}
-			subjects := e.Arguments[:1]
-			if subjects[0].Operation == plan.AggregateResult {
-				subjects = stage.Accumulators[stage.Aggregates[subjects[0].Index].AccumulatorIndex].Arguments
+			subject, bound := e.Arguments[0], e.Kernel.Comparison.Constant
+			if subject.IsCall("-") && len(subject.Arguments) == 2 && subject.Arguments[0].Constant.Kind == value.Time && bound.Kind == value.Interval {
+				// now() - t > d compares t with now() - d.
+				start := time.Unix(0, subject.Arguments[0].Constant.Bits-bound.Bits).UTC().AddDate(0, -int(bound.Months), 0)
+				subject, bound.Kind, bound.Bits = subject.Arguments[1], value.Time, start.UnixNano()
 			}
-			if bound := time.Unix(0, e.Kernel.Comparison.Constant.Bits); slices.IndexFunc(subjects, (*plan.Expression).IsEventTime) == 0 && bound.After(minRelativeTime) {
-				age = max(age, analysisEnd.Sub(bound))
+			if instant := time.Unix(0, bound.Bits); bound.Kind == value.Time && instant.After(minRelativeTime) && isEventTime(compiled, stage, subject) {
+				age = max(age, analysisEnd.Sub(instant))
 			}
 		})
 	}
 	return age
+}
+
+// isEventTime reports whether e, an expression of stage, is _time, an aggregate of it, or such a column of a subquery.
+func isEventTime(compiled, stage *plan.Plan, e *plan.Expression) bool {
+	switch {
+	case e.Operation == plan.AggregateResult:
+		return isEventTime(compiled, stage, stage.Accumulators[stage.Aggregates[e.Index].AccumulatorIndex].Arguments[0])
+	case e.Operation == plan.Column && len(stage.Input.Stages) > 0:
+		source, index := compiled.Stages[stage.Input.Stages[0]], slices.Index(stage.Input.OutputColumns, e.Index)
+		return index >= 0 && isEventTime(compiled, source, source.Outputs[index])
+	}
+	return e.IsEventTime()
 }
 
 // listLabelNames returns the names of the labels that the instances of r can have.

@@ -82,7 +82,7 @@ type Request struct {
 	// IgnoresInputOrder lets stage 0 read partitions if it satisfies CanIgnoreInputOrder. Its rows that tie in ORDER BY are then in the
 	// order of their hashes.
 	IgnoresInputOrder bool `cbor:",omitempty"`
-	// DisabledRewrites is empty except in tests.
+	// DisabledRewrites is empty except in tests, and in a plan that is analyzed but not run.
 	DisabledRewrites Rewrites `cbor:",omitempty"`
 }
 
