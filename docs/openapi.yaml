@@ -28,7 +28,7 @@ paths:
   /readyz:
     get:
       operationId: checkReady
-      summary: "Succeeds while ingest works and the gateway is not draining. After its start, it waits up to 30 s for queries too."
+      summary: "Succeeds while the gateway is not draining, and ingest works or fails on every gateway. After its start, it waits up to 30 s for queries too."
       tags: [health]
       security: []
       responses:
@@ -256,7 +256,7 @@ paths:
       summary: Stream events in the form that ingest accepts.
       description: |
         Streams any number of events in the order of _time, with the guarantee of paging. A page is shortened to about 64 MiB, or to fit the memory limit. A
-        client has one minute to receive each 100 events.
+        client must empty the buffers of its connection, which can hold several MiB, within a minute.
         An error on the first page is an ordinary reply. If a later page keeps getting 429 or 503 for 30 s, the transfer is aborted, so that the client
         reports it as incomplete: curl exits with 18.
 
@@ -1315,6 +1315,7 @@ components:
         accepted: {type: integer, format: int64, description: Number of events.}
         dropped: {type: integer, description: The events that a rule has dropped. They are not among the accepted ones.}
         untimed: {type: integer, format: int64, description: Events that had no usable time and have the time of receipt. Absent if there are none.}
+        time_guessed: {type: integer, format: int64, description: Other events whose time is contradicted or has several readings. Absent if there are none.}
         idempotent: {type: boolean, description: Present and false if a retry of this request would be stored again.}
     QueryRequest:
       type: object
@@ -1871,6 +1872,7 @@ components:
         id: {type: string}
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
         accepted_uid: {type: string, description: 'The UID under the other secret, during a rotation of the cluster secret.'}
+        event_id_field: {type: string, description: The tenant's limit of that name. Absent if it is empty.}
         scopes: {type: array, items: {type: string}, description: The scopes of the key.}
         user: {type: string, description: Absent for an API key.}
     RuleList:
