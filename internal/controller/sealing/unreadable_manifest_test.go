@@ -20,11 +20,12 @@ func TestKnownBugUnreadableManifestDelaysErasuresOfOtherTenants(t *testing.T) {
 	stop := c.StartCatalog()
 	commitAndSeal(t, c, c.NewFile(first, 1))
 	waitForGarbageCollection(t, c)
-	sealed, pack := listEntries(t, c, packmeta.TierManifest)[0], c.ListFiles(first)[0].Object
+	sealed, file := listEntries(t, c, packmeta.TierManifest)[0], c.ListFiles(first)[0]
 	stop()
 	if !knownbugs.IsControl() {
-		for _, object := range []string{sealed.Object, pack} { // Without its pack, the manifest cannot be rebuilt.
-			require.NoError(t, c.Objects.Delete(t.Context(), object, c.Objects.Locations()...))
+		require.NoError(t, c.Objects.Delete(t.Context(), sealed.Object, c.Objects.Locations()...))
+		for _, location := range file.Locations { // With a damaged footer in its pack, the manifest cannot be rebuilt.
+			c.GetBackend(location).FlipBit(file.Object, file.Offset+file.Size-1)
 		}
 	}
 	c.StartCatalog()
