@@ -9,7 +9,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,11 +123,15 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 	timeout := time.Duration(limits.QueryTimeout)
 	queryCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err = c.runQuery(queryCtx, request, state, progress)
+	var retries memoryRetries
+	response, err = c.runQuery(queryCtx, request, state, progress, &retries)
 	if apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable) {
 		state.isSnapshotUnavailable.Store(true)
 	}
 	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
+		if retries.lastErr != nil { // The query may be fast enough once it has memory.
+			return nil, retries.lastErr
+		}
 		if request.ChecksStoreOnTimeout {
 			if storeErr := c.dependencies.Worker.GetStore().CheckReadable(ctx); storeErr != nil {
 				return nil, apierror.New(apierror.Unavailable, worker.CodeStoreUnavailable, "the query reached its time limit of %v (query_timeout) while the object store did not answer", timeout)
@@ -139,8 +142,10 @@ func (c *Coordinator) admitQuery(ctx context.Context, request *queryclient.Reque
 	return response, err
 }
 
-func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request, state *tenantState, progress *queryProgress) (response *queryclient.Response, err error) {
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text())
+func (c *Coordinator) runQuery(
+	ctx context.Context, request *queryclient.Request, state *tenantState, progress *queryProgress, retries *memoryRetries,
+) (response *queryclient.Response, err error) {
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, worker.NewQueryID(progress.getStartTime()))
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	defer func() { progress.addCPUTime(query.TakeCPUTime()) }()
@@ -162,6 +167,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 	progress.setBilledTable(compiled)
 	var lostWorkers []string
 	for snapshotCount, slicedCount := 1, 0; ; {
+		attemptStart := time.Now()
 		run := execution{
 			coordinator: c, request: request, plan: compiled, tenant: state, progress: progress, lostWorkers: lostWorkers,
 			bypassesSlices: slicedCount == maxSlicedAttempts,
@@ -190,6 +196,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, codeSnapshotCompacted)) && snapshotCount < maxSnapshots:
 			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
 			snapshotCount++
+		case retries.waitForRetry(ctx, err, time.Since(attemptStart), progress):
 		case (apierror.HasCode(err, rpc.CodeResultTooLarge) || isMemoryError(err)) && compiled.CanIgnoreInputOrder():
 			request = new(*request)
 			request.Query.IgnoresInputOrder = true

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 
@@ -73,6 +72,8 @@ type execution struct {
 func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
 	defer e.openQuery()()
 	defer e.query.RecoverPanic(&err)
+	ctx, finishWatch := e.query.WatchPreemption(ctx)
+	defer finishWatch(&err)
 	if e.hasStages() {
 		return e.executeStages(ctx, listing)
 	}
@@ -81,7 +82,7 @@ func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing)
 
 // openQuery sets e.id, e.query and e.thread.
 func (e *execution) openQuery() (closeQuery func()) {
-	e.id = rand.Text()
+	e.id = worker.NewQueryID(e.progress.getStartTime())
 	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
 	e.thread = e.query.NewMergeThread()
 	return func() {

@@ -30,6 +30,7 @@ const (
 // describe accept the nil progress of a background scan.
 type queryProgress struct {
 	acceptsPartials bool
+	startTime       time.Time
 
 	mutex  sync.Mutex // guards the fields below
 	counts api.QueryProgress
@@ -61,7 +62,16 @@ func (c *waitClock) getMilliseconds() float64 {
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 func newQueryProgress(acceptsPartials bool) *queryProgress {
-	return &queryProgress{acceptsPartials: acceptsPartials, nextPartialAt: time.Now().Add(partialInterval)}
+	now := time.Now()
+	return &queryProgress{acceptsPartials: acceptsPartials, startTime: now, nextPartialAt: now.Add(partialInterval)}
+}
+
+// getStartTime returns when the query arrived, or the current time for a background scan.
+func (p *queryProgress) getStartTime() time.Time {
+	if p == nil {
+		return time.Now()
+	}
+	return p.startTime
 }
 
 func (p *queryProgress) update(change func()) {

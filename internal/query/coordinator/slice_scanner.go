@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"slices"
 	"time"
 
@@ -38,7 +37,7 @@ type sliceScanner struct {
 // openScanner implements timeslice.Request.OpenScanner. Probes answer a plan that names an identifier from a few row groups, so it
 // would gain nothing from the reads of others.
 func (e *execution) openScanner() timeslice.Scanner {
-	scanner, query := &sliceScanner{template: e}, e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, rand.Text())
+	scanner, query := &sliceScanner{template: e}, e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, worker.NewQueryID(e.progress.getStartTime()))
 	defer query.Close()
 	scanner.releasePlan, _ = query.HoldPlan(e.plan) // The update can outlive its query.
 	if e.plan.Shape == plan.Groups && !scan.NamesIdentifier(e.plan) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -8,36 +9,52 @@ import (
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
-// memoryPool divides a worker's query memory among tenants.
+// memoryPool divides a worker's query memory among tenants. Any of them may use the shared capacity while it is free, and preemption
+// returns it to those that use less for their weight.
 //
 // Invariants:
 //  1. usedBytes never exceeds capacity.
-//  2. The last quarter of capacity is available only to tenants that use at most 1/32 of it, so large
+//  2. The last eighth of capacity is available only to tenants that use at most 1/32 of it, so large
 //     queries cannot make a small one fail.
+//  3. Other tenants use the eighth before it only in place of the memory that preempted queries are about to release.
 type memoryPool struct {
 	capacity int64
 
-	mutex     sync.Mutex // guards usedBytes here, in every tenantMemory and in every queryMemory
+	mutex     sync.Mutex // guards the fields below, every tenantMemory and the byte counts of every queryMemory
 	usedBytes int64
+	// tenants has those with queries that hold memory.
+	tenants map[*tenantMemory]struct{}
 }
 
 type tenantMemory struct {
 	// usedBytes includes those of plans.
 	usedBytes int64
 	plans     heldPlans
+	// weight is the one that the query of the last reservation was given.
+	weight float64
+	// queries has those that hold memory.
+	queries map[*queryMemory]struct{}
 }
 
 func (p *memoryPool) computeSharedCapacity() int64 { return p.capacity / 4 * 3 }
 
-// checkRoomLocked fails unless owner may add byteCount.
-func (p *memoryPool) checkRoomLocked(owner *tenantMemory, byteCount int64) error {
-	available := p.computeSharedCapacity()
+// makeRoomLocked fails unless requester may add byteCount now. Even then it may have preempted others, to make room for a retry.
+func (p *memoryPool) makeRoomLocked(requester *queryMemory, byteCount int64) error {
+	owner := requester.tenant
+	owner.weight = requester.weight
+	available, availableInAdvance := p.computeSharedCapacity(), p.capacity/8*7
 	if owner.usedBytes+byteCount <= p.capacity/32 {
-		available = p.capacity
+		available, availableInAdvance = p.capacity, p.capacity
 	}
-	if p.usedBytes+byteCount > available {
-		return apierror.New(apierror.Throttled, CodeMemoryExhausted,
-			"a query worker is out of memory, and the tenant's queries use %d of its %d bytes", owner.usedBytes, p.capacity)
+	if missingBytes := p.usedBytes + byteCount - available; missingBytes > 0 {
+		victims := p.selectVictimsLocked(requester, byteCount, missingBytes)
+		for _, victim := range victims {
+			victim.preempt()
+		}
+		if victims == nil || p.usedBytes+byteCount > availableInAdvance {
+			return apierror.New(apierror.Throttled, CodeMemoryExhausted,
+				"a query worker is out of memory, and the tenant's queries use %d of its %d bytes", owner.usedBytes, p.capacity)
+		}
 	}
 	return nil
 }
@@ -58,6 +75,12 @@ type queryMemory struct {
 	pool   *memoryPool
 	tenant *tenantMemory
 	limit  int64
+	weight float64
+	// startKey is lower for an older query.
+	startKey string
+	// preemption ends when preempt is called. Both are nil for memory that no query could release sooner.
+	preemption context.Context
+	preempt    context.CancelFunc
 	// isSequential is set once the query runs one task at a time.
 	isSequential atomic.Bool
 	// usedBytes includes mergeBytes.
@@ -77,11 +100,14 @@ func (m *queryMemory) Reserve(byteCount int64) error {
 
 // reserveLocked adds byteCount if it is at most freeBytes, and the pool has room.
 func (m *queryMemory) reserveLocked(byteCount, freeBytes int64) error {
+	if err := m.checkPreemption(); err != nil {
+		return err
+	}
 	if byteCount > freeBytes {
 		return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
 			"the query needs more than its memory limit of %d bytes on each worker (query_memory_bytes): narrow the time range or group by fewer values", m.limit)
 	}
-	if err := m.pool.checkRoomLocked(m.tenant, byteCount); err != nil {
+	if err := m.pool.makeRoomLocked(m, byteCount); err != nil {
 		return err
 	}
 	m.addLocked(byteCount)
@@ -127,6 +153,14 @@ func (m *queryMemory) releaseAll() {
 }
 
 func (m *queryMemory) addLocked(byteCount int64) {
+	wasEmpty := m.usedBytes == 0
 	m.usedBytes += byteCount
 	m.pool.addLocked(m.tenant, byteCount)
+	if m.usedBytes == 0 {
+		if delete(m.tenant.queries, m); len(m.tenant.queries) == 0 {
+			delete(m.pool.tenants, m.tenant)
+		}
+	} else if wasEmpty {
+		m.tenant.queries[m], m.pool.tenants[m.tenant] = struct{}{}, struct{}{}
+	}
 }

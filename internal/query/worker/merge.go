@@ -77,7 +77,9 @@ func (w *Worker) RunMerge(ctx context.Context, request *MergeRequest, fetch Fetc
 	return result, query.reserveResultMemory(ctx, result.ComputeSize())
 }
 
-func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch FetchFunc) (*Result, error) {
+func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch FetchFunc) (_ *Result, err error) {
+	ctx, finishWatch := q.WatchPreemption(ctx)
+	defer finishWatch(&err)
 	p, releasePlan, err := q.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err

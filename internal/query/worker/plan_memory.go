@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -63,7 +62,7 @@ func (q *Query) compileMembers(ctx context.Context, requests []plan.Request) (_ 
 func (q *Query) HoldPlan(p *plan.Plan) (release func(), err error) {
 	query := q.worker.OpenQuery(q.tenant, q.id) // It keeps the tenant's state.
 	pool, memory, footprint := q.worker.memory, &query.state.memory, p.Footprint
-	if err := pool.addPlanReference(memory, footprint); err != nil {
+	if err := pool.addPlanReference(&query.memory, footprint); err != nil {
 		query.Close()
 		return nil, err
 	}
@@ -87,7 +86,8 @@ func (p *memoryPool) checkPlanShareLocked(owner *tenantMemory, byteCount int64) 
 	return nil
 }
 
-func (p *memoryPool) addPlanReference(owner *tenantMemory, footprint *plan.Footprint) error {
+func (p *memoryPool) addPlanReference(requester *queryMemory, footprint *plan.Footprint) error {
+	owner := requester.tenant
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	held, byteCount := &owner.plans, footprint.ByteCount
@@ -95,7 +95,10 @@ func (p *memoryPool) addPlanReference(owner *tenantMemory, footprint *plan.Footp
 		if limit := p.capacity / planShareDivisor; byteCount > limit {
 			return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit, "the compiled statement needs %d bytes, and the limit is %d: shorten its lists", byteCount, limit)
 		}
-		if err := cmp.Or(p.checkPlanShareLocked(owner, byteCount), p.checkRoomLocked(owner, byteCount)); err != nil {
+		if err := p.checkPlanShareLocked(owner, byteCount); err != nil {
+			return err
+		}
+		if err := p.makeRoomLocked(requester, byteCount); err != nil {
 			return err
 		}
 		if held.byteCount += byteCount; held.referenceCounts == nil {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ type Query struct {
 	referenceCount                                        int
 }
 
-// OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.
+// OpenQuery returns the query with the given ID from NewQueryID, and creates it if it is not open. The caller must call Close.
 func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -58,6 +59,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	if state == nil {
 		state = &tenantState{
 			queries:   map[string]*Query{},
+			memory:    tenantMemory{queries: map[*queryMemory]struct{}{}},
 			refreshes: newScanResources(maxTenantScans),
 			others:    newScanResources(w.config.countTenantScans()),
 			reads:     fairqueue.NewScheduler(maxTenantReads),
@@ -77,10 +79,11 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			elasticJobs:      w.newClassJobs(owner.ID, owner.Limits.Weight, rank),
 			tenantReadJob:    state.reads.NewRankedJob(owner.ID, 1, &rank.value),
 			rank:             rank,
-			memory:           queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
+			memory:           queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit, weight: owner.Limits.Weight, startKey: getStartKey(id)},
 			startedRowGroups: semaphore.NewWeighted(int64(w.config.countTenantScans() + maxFileScans)),
 			parallelScans:    semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
+		query.memory.preemption, query.memory.preempt = context.WithCancel(context.Background())
 		state.queries[id] = query
 	}
 	query.referenceCount++

@@ -101,7 +101,7 @@ func (w *Worker) ServeTask(ctx context.Context, request *TaskRequest) (*Result, 
 // reserveResultMemory holds byteCount until ctx ends, outside the limit of the query.
 func (q *Query) reserveResultMemory(ctx context.Context, byteCount int64) error {
 	query := q.worker.OpenQuery(q.tenant, q.id)
-	memory := &queryMemory{pool: q.worker.memory, tenant: query.memory.tenant, limit: math.MaxInt64}
+	memory := &queryMemory{pool: q.worker.memory, tenant: query.memory.tenant, limit: math.MaxInt64, weight: q.memory.weight, startKey: q.memory.startKey}
 	if err := memory.Reserve(byteCount); err != nil {
 		query.Close()
 		return err
@@ -118,6 +118,8 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	query := w.OpenQuery(request.Tenant, request.QueryID)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
+	ctx, finishWatch := query.WatchPreemption(ctx)
+	defer finishWatch(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
 	p, releasePlan, err := query.Compile(ctx, request.Query)
 	if err != nil {
@@ -138,6 +140,8 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 	query := w.OpenQuery(request.Tenant, request.QueryID)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
+	ctx, finishWatch := query.WatchPreemption(ctx)
+	defer finishWatch(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
 	if result, err = query.scanFiles(ctx, p, request.Task); err != nil {
 		return nil, err

@@ -121,7 +121,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		fillScans:   fairqueue.NewScheduler(fillScansPerCPUSlot * config.CPUSlots),
 		readLimiter: newReadLimiter(config.CPUSlots),
 		scanLimiter: newScanLimiter(),
-		memory:      &memoryPool{capacity: config.MemoryBytes},
+		memory:      &memoryPool{capacity: config.MemoryBytes, tenants: map[*tenantMemory]struct{}{}},
 		footers:     cache.New[catalogclient.FileID, *segment.Footer](config.CacheBytes / 8),
 		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 32 * 17),
 		timeFilters: cache.New[rowGroupKey, *scan.TimeFilter](config.CacheBytes / 32),

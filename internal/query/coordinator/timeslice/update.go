@@ -2,7 +2,6 @@ package timeslice
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"math"
 	"slices"
@@ -374,7 +373,7 @@ func (u *update) compressLeaves(ctx context.Context) error {
 
 // compute calls run with a CPU slot of the tenant.
 func (u *update) compute(ctx context.Context, run func(*worker.Thread) error) error {
-	query := u.store.Worker.OpenQuery(u.Tenant, rand.Text())
+	query := u.store.Worker.OpenQuery(u.Tenant, worker.NewQueryID(time.Now()))
 	defer query.Close()
 	query.SetPriority(worker.ComputeDueTime(0), !u.isFill)
 	thread := query.NewThread()
