@@ -151,7 +151,6 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	request.ingestOutcome = ingestOutcome{
 		bulk:             request.format.bulk,
 		eventIDCount:     eventIDCount,
-		eventKeyCount:    eventKeyCount,
 		eventCount:       result.Batch.RowCount,
 		untimedCount:     result.UntimedRows.CountRows(),
 		guessedTimeCount: result.GuessedTimeRows.CountRows(),

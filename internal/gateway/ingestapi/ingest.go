@@ -80,8 +80,6 @@ type ingestOutcome struct {
 	decodedBytes             int
 	// eventIDCount is the number of events with a value in the tenant's event_id_field.
 	eventIDCount int
-	// eventKeyCount is the number of event IDs or content keys that a writer will claim.
-	eventKeyCount int
 	// untimedCount counts the events that have the time of receipt, and guessedTimeCount those whose own time is uncertain.
 	untimedCount, guessedTimeCount int
 	// placementBytes is what the request counts toward the tenant's use of shared partitions.

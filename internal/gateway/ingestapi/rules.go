@@ -106,7 +106,7 @@ func (r *ingestRequest) applyRuleOutcome(outcome ruleOutcome, header batch.Heade
 	if outcome.redacted == result.Batch {
 		outcome.redacted = &record.Batch
 	}
-	r.eventKeyCount = record.ReplaceRows(outcome.redacted, outcome.dropped)
+	record.ReplaceRows(outcome.redacted, outcome.dropped)
 	r.eventCount, r.droppedCount = record.Batch.RowCount, outcome.dropped.CountRows()
 	r.untimedCount -= result.UntimedRows.Intersect(outcome.dropped).CountRows()
 	r.guessedTimeCount -= result.GuessedTimeRows.Intersect(outcome.dropped).CountRows()

@@ -11,12 +11,11 @@ import (
 const originalKeysTag MemberTag = 9
 
 // ReplaceRows replaces the batch of r by the rows of edited that are not in dropped. edited has the rows of r.Batch, with any values.
-// It returns the number of event keys that remain.
 //
 // Invariant: each event keeps the key that it has in the request as it was sent. So distinct events stay distinct however they are
 // redacted, and a regrouped retry has the same keys under any rules. With r.RedactionKey, each changed row also keeps the hash of its
 // fields as they were sent, and each hash of a removed value is encrypted.
-func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
+func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) {
 	newRows, keptCount := make([]int, r.Batch.RowCount), 0
 	for row := range newRows {
 		if newRows[row] = keptCount; !dropped.Contains(row) {
@@ -32,7 +31,7 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 				if altered.Contains(row) {
 					key.Key = memberCipher.encryptID(key.Key)
 				}
-				keys, keyCount = append(appendFlag(appendCount(keys, newRows[row]), altered.Contains(row)), key.Key[:]...), keyCount+1
+				keys = append(appendFlag(appendCount(keys, newRows[row]), altered.Contains(row)), key.Key[:]...)
 			}
 		}
 		if len(altered) > 0 {
@@ -62,7 +61,7 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 		r.Members = r.Members.Append(encryptedRequestIDTag, encryptedID[:]).Append(sentHashesTag, hashes)
 	}
 	if r.Batch = *edited; keptCount == len(newRows) {
-		return keyCount
+		return
 	}
 	renumber := func(rows RowSet) (kept RowSet) {
 		for row, newRow := range newRows {
@@ -77,7 +76,6 @@ func (r *Record) ReplaceRows(edited *Batch, dropped RowSet) (keyCount int) {
 	for index := range r.KeyTimes {
 		r.KeyTimes[index].Row = newRows[r.KeyTimes[index].Row]
 	}
-	return keyCount
 }
 
 // iterateChangedRows yields each row in which a field of scheme differs in edited, with the hash of those fields in r.

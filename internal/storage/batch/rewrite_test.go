@@ -34,7 +34,7 @@ func TestEventsKeepTheirKeysWhenOthersAreDroppedAndTheyAreRedacted(t *testing.T)
 		for index := range expected {
 			expected[index].Row--
 		}
-		require.Equal(t, 5, record.ReplaceRows(&newRecordOfUsers("", func(int) string { return "[redacted]" }).Batch, RowSet{1}))
+		record.ReplaceRows(&newRecordOfUsers("", func(int) string { return "[redacted]" }).Batch, RowSet{1})
 
 		var decoded Record
 		require.NoError(t, decoded.Decode(AppendRecord(nil, record.Header, &record.Batch)))
