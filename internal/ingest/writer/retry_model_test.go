@@ -355,7 +355,7 @@ func (m *retryModel) runStep() {
 		m.loseClaims()
 	case choice < 97:
 		m.logStep("compact")
-		require.NoError(m.t, m.Catalog.Compact(m.t.Context()))
+		m.compactFiles()
 	default:
 		m.logStep("lower the retention")
 		raiseRetention := m.gateway.lowerRetention()

@@ -57,8 +57,15 @@ func keepSoftDeletedFiles(c *cluster) { c.Config.RetentionGracePeriod = time.Hou
 func (c *cluster) hideGroup(group int) {
 	request := c.newDeletionRequest(fmt.Sprintf("message LIKE 'group %d of %%'", group))
 	request.Deletion.ID, request.MaxTime = strconv.FormatInt(request.Deletion.CreatedAt.UnixNano(), 10), math.MaxInt64-1
-	_, err := c.Catalog.CreateDeletion(c.t.Context(), request)
-	require.NoError(c.t, err)
+	c.WaitUntil("a controller has made the deletion", func() bool {
+		_, err := c.Catalog.CreateDeletion(c.t.Context(), request)
+		return err == nil
+	})
+}
+
+// compactFiles waits for an election, which follows a restart of the catalog.
+func (c *cluster) compactFiles() {
+	c.WaitUntil("a controller has compacted the files", func() bool { return c.Catalog.Compact(c.t.Context()) == nil })
 }
 
 func (c *cluster) eraseGroup(group int) {
@@ -138,7 +145,7 @@ func TestRegroupedLateRetryOfTimedIDsIsStoredOnce(t *testing.T) {
 		g.c.expireAllClaims()
 		g.putRules(redactAddresses)
 		g.commitRequest(f.newRequest("ann@example.com", 2, 3))
-		require.NoError(g.c.t, g.c.Catalog.Compact(g.c.t.Context()))
+		g.c.compactFiles()
 		g.c.expireAllClaims()
 		g.putRules()
 		g.commitRequest(f.newRequest("ann@example.com", 1, 3, 4))
