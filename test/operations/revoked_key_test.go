@@ -32,6 +32,8 @@ func TestEventsOfACutOffSideAreWithheldFromTheRevocationOn(t *testing.T) {
 	isolatedSide := append([]string{"gateway-1"}, queueNodes...)
 	otherSide := slices.DeleteFunc(slices.Concat(metastoreNodes, objectStoreNodes, clientNodes), func(name string) bool { return slices.Contains(isolatedSide, name) })
 	reader := d.createAccount("acme")
+	adminKey, err := d.admin.CreateKey(ctx, "acme", tenant.ScopeQuery, tenant.ScopeAdmin)
+	require.NoError(t, err)
 	var released, discarded account
 	released.t, discarded.t = t, t
 	released.createKey(d, "acme")
@@ -75,6 +77,7 @@ func TestEventsOfACutOffSideAreWithheldFromTheRevocationOn(t *testing.T) {
 	d.spawnNodes(isolatedSide...)
 	sendEvent(&released, 2)
 	sendEvent(&released, 2)
+	sendEvent(&released, 5)
 	sendEvent(&discarded, 3)
 	sendEvent(reader, 4)
 
@@ -91,9 +94,24 @@ func TestEventsOfACutOffSideAreWithheldFromTheRevocationOn(t *testing.T) {
 		}
 		return nil
 	})
+	// No writer recognizes the retry of a withheld request, so a deletion must not be confirmed before it.
+	deleteEvent := func(ctx context.Context) error {
+		tenantAdmin := client.New(client.Config{URLs: d.listGatewayURLs(), Token: adminKey.Secret, MaxAttempts: 1})
+		_, err := tenantAdmin.DeleteEvents(ctx, api.DeletionRequest{EventFilter: api.EventFilter{Table: "logs", Where: "number = 5"}})
+		return err
+	}
+	waitUntil(t, "the deletion is refused for the withheld requests", func(ctx context.Context) error {
+		err := deleteEvent(ctx)
+		if require.Error(t, err); strings.Contains(err.Error(), "are withheld") {
+			return nil
+		}
+		return err
+	})
+	sendEvent(reader, 5)
 	d.runCommand("key", "discard", "acme", discarded.key.ID)
 	d.runCommand("key", "release", "acme", released.key.ID)
 	d.runCommand("key", "release", "acme", discarded.key.ID)
+	waitUntil(t, "the deletion is confirmed", deleteEvent)
 	require.Equal(t, "[[1] [2] [4]]", listNumbers())
 	require.Eventually(t, func() bool { return !strings.Contains(listProblems(), "withheld") }, time.Minute, pollInterval)
 }

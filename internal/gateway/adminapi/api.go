@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/usage"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -27,6 +28,7 @@ type Catalog interface {
 	Compact(ctx context.Context) error
 	WaitForCommits(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
 	CreateDeletion(ctx context.Context, request *catalogclient.DeletionRequest) (snapshot int64, err error)
+	ListCoveredRecords(ctx context.Context) ([]packmeta.QuarantinedRecord, error)
 	ResolveWithheld(ctx context.Context, decision catalogclient.WithheldDecision) (recordCount int, err error)
 }
 

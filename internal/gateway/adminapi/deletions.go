@@ -221,7 +221,11 @@ func (d *deletionCall) hideEvents(ctx context.Context) error {
 // settleDeletion extends the deletion to the matches that writers have committed since its entry. A writer that had checked a retry
 // before the record existed can commit it after the entry. Each such retry was in the queue by then, and each later one is recognized.
 func (d *deletionCall) settleDeletion(ctx context.Context, record metastore.DeletionRecord) error {
-	snapshot, err := d.Catalog.WaitForCommits(ctx, d.caller.Ref())
+	var snapshot int64
+	err := d.checkNoRequestIsWithheld(ctx) // It comes first, so that the wait covers each retry that was checked before a release.
+	if err == nil {
+		snapshot, err = d.Catalog.WaitForCommits(ctx, d.caller.Ref())
+	}
 	if err != nil {
 		return apierror.New(apierror.Unavailable, codeDeletionUnconfirmed,
 			"deletion %s is in force, but may not cover the requests that were sent during it; repeat the request: %v", record.ID, err)

@@ -96,7 +96,7 @@ func (r *Replica) ListDeferredClaims(ctx context.Context) ([]packmeta.Quarantine
 func (x *Index) ListQuarantined() (records []packmeta.QuarantinedRecord) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.counts.Quarantined == 0 {
+	if x.counts.Quarantined+x.withheldCount == 0 {
 		return nil
 	}
 	for _, entry := range x.entries[packmeta.TierWriter] {

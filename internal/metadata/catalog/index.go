@@ -31,6 +31,8 @@ type Index struct {
 	counts      catalogclient.Counts
 	// quarantinedCounts splits counts.Quarantined by tenant. The zero tenant has the records whose header is unreadable.
 	quarantinedCounts map[tenant.Ref]int
+	// withheldCount is the number of withheld records, which counts omits.
+	withheldCount int
 	// deferredCounts splits counts.DeferredClaims by tenant.
 	deferredCounts map[tenant.Ref]int
 	// replaySnapshots has the last snapshot that has removed a quarantined record of a tenant. An older one may lack its events.
@@ -105,7 +107,7 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
-	x.deferredCounts = fresh.deferredCounts
+	x.deferredCounts, x.withheldCount = fresh.deferredCounts, fresh.withheldCount
 	x.sealed, x.returnRevisions, x.epochs = fresh.sealed, fresh.returnRevisions, newTableEpochs(scan.Snapshot)
 	x.deletions, x.recentDeletions, x.softDeleted = fresh.deletions, fresh.recentDeletions, fresh.softDeleted
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
@@ -207,6 +209,7 @@ func (x *Index) addEntryLocked(entry packmeta.Entry, addFile func(packmeta.Strea
 
 func (x *Index) countQuarantinedLocked(record *packmeta.QuarantinedRecord, delta int) {
 	if record.IsWithheld() { // It is not expected to become visible, so no query waits for it.
+		x.withheldCount += delta
 		return
 	}
 	x.quarantinedCounts[record.Tenant] += delta
