@@ -18,7 +18,7 @@ rule would store what it used to remove. During a rolling upgrade, workers of bo
 ## The choice
 
 A request names a version, whose absence means the old one. The gateway's query client selects version 2 from cluster version 4 on, so the meaning changes at the raise, for all workers at once.
-A deletion's object and each redact rule store their version. Version 2 translates into calls with other operator strings, so the digests of its plans differ, and no cached result, slice or checkpoint
+A deletion's object and each rule store their version. Drop rules at first followed the cluster, on the wrong guess that version 2 only narrows them ([bug](bugs/drop-rule-widened-at-raise.md)). Version 2 translates into calls with other operator strings, so the digests of its plans differ, and no cached result, slice or checkpoint
 of version 1 serves it. Plans of version 1 keep their digests. The cost is that both bugs remain until the raise, and that each dashboard with a search loads once more from the files after it.
 
 ## How much of a name must match

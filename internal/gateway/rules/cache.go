@@ -72,14 +72,11 @@ func (c *Cache) addEntry(definition json.RawMessage) *cacheEntry {
 		}
 		return Compile(decoded, version)
 	}
-	added := &cacheEntry{definition: definition, compileVersion1: sync.OnceValues(func() (*Set, error) { return compile(search.Version1) })}
-	added.compileVersion2 = sync.OnceValues(func() (*Set, error) {
-		if set, err := compile(search.Version2); err == nil {
-			return set, nil
-		}
-		// Rules that were saved within the limits of version 1 can exceed those of version 2, which must not stop the tenant's ingest.
-		return added.compileVersion1()
-	})
+	added := &cacheEntry{
+		definition:      definition,
+		compileVersion1: sync.OnceValues(func() (*Set, error) { return compile(search.Version1) }),
+		compileVersion2: sync.OnceValues(func() (*Set, error) { return compile(search.Version2) }),
+	}
 	entry, _ := c.entries.LoadOrStore(metastore.ComputeRulesDigest(definition), added)
 	return entry.(*cacheEntry)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/query/search"
@@ -14,11 +15,11 @@ const MaxListBytes = 16 << 10
 
 // Definition is the stored form of a tenant's rules.
 //
-// The search of a drop rule means what it means in a query. That of a redact rule keeps the meaning with which it was first saved,
-// since a narrower one would store what the rule used to remove.
+// A search keeps the version with which it was first saved. Another version could match fewer events, which a redact rule would then
+// store unchanged, or, under a negation, more events, which a drop rule would then lose.
 type Definition struct {
 	api.RuleList
-	// Version2Indexes lists the redact rules whose searches have search.Version2. The others have search.Version1.
+	// Version2Indexes lists the rules whose searches have search.Version2. The others have search.Version1.
 	Version2Indexes []int `json:"search_version_2,omitempty"`
 }
 
@@ -42,30 +43,26 @@ func (d Definition) Encode() json.RawMessage {
 	return encoded.Bytes()
 }
 
-// ReplaceRules returns the definition of list. A search that a redact rule of d has keeps its version, and the others get version.
+// ReplaceRules returns the definition of list. A search that a rule of d has with the same action keeps its version, and the others get version.
 func (d Definition) ReplaceRules(list api.RuleList, version search.Version) Definition {
 	next := Definition{RuleList: list}
 	for index, rule := range list.Rules {
-		if rule.Action != api.RuleRedact || rule.Search == "" {
-			continue
+		text, ruleVersion := strings.TrimSpace(rule.Search), version
+		if savedIndex := slices.IndexFunc(d.Rules, func(saved api.Rule) bool {
+			return saved.Action == rule.Action && strings.TrimSpace(saved.Search) == text
+		}); savedIndex >= 0 {
+			ruleVersion = d.getSearchVersion(savedIndex)
 		}
-		ruleVersion := version
-		if savedIndex := slices.IndexFunc(d.Rules, func(saved api.Rule) bool { return saved.Action == api.RuleRedact && saved.Search == rule.Search }); savedIndex >= 0 {
-			ruleVersion = d.getSearchVersion(savedIndex, version)
-		}
-		if ruleVersion == search.Version2 {
+		if text != "" && ruleVersion == search.Version2 {
 			next.Version2Indexes = append(next.Version2Indexes, index)
 		}
 	}
 	return next
 }
 
-// getSearchVersion returns the version of the rule at index while queries have queryVersion.
-func (d Definition) getSearchVersion(index int, queryVersion search.Version) search.Version {
-	switch {
-	case d.Rules[index].Action != api.RuleRedact:
-		return queryVersion
-	case slices.Contains(d.Version2Indexes, index):
+// getSearchVersion returns the version with which the search of the rule at index was saved.
+func (d Definition) getSearchVersion(index int) search.Version {
+	if slices.Contains(d.Version2Indexes, index) {
 		return search.Version2
 	}
 	return search.Version1

@@ -38,34 +38,45 @@ type rule struct {
 	// selection is nil without a search, and replacer for a drop rule.
 	selection *plan.Plan
 	replacer  *function.Replacer
+	// restriction, unless nil, is a drop rule's search in the newer version that queries have. The rule drops only what both plans match.
+	restriction *plan.Plan
 }
 
-// Compile returns an *apierror.Error that names the first invalid rule. queryVersion is the version of searches in queries.
+// Compile takes a list that has passed [Validate], in this release or an earlier one. queryVersion is the version of searches in queries.
 func Compile(list Definition, queryVersion search.Version) (*Set, error) {
-	if len(list.Rules) > MaxRuleCount {
-		return nil, NewInvalidError("there are %d rules: the limit is %d", len(list.Rules), MaxRuleCount)
-	}
-	set, cost := &Set{}, 0
+	set := &Set{}
 	for index, definition := range list.Rules {
-		compiled, err := compileRule(definition, list.getSearchVersion(index, queryVersion))
+		savedVersion := list.getSearchVersion(index)
+		compiled, err := compileRule(definition, savedVersion)
 		if err != nil {
 			return nil, NewInvalidError("rules[%d]: %v", index, err)
 		}
-		if set.rules, cost = append(set.rules, compiled), cost+compiled.estimatePreparationCost(); time.Duration(cost) > maxPreparationTime {
-			return nil, NewInvalidError("rules[%d]: the regular expressions up to this rule are too large: use smaller repetition counts and classes", index)
+		if definition.Action == api.RuleDrop && savedVersion < queryVersion {
+			// If queryVersion refuses the search, the rule keeps exactly its saved meaning, and the tenant's ingest continues.
+			compiled.restriction, _ = compileSearch(definition.Search, queryVersion)
 		}
+		set.rules = append(set.rules, compiled)
 	}
 	return set, nil
 }
 
-// Validate is Compile for a list that is about to be saved. It also refuses rules that earlier releases saved, and that have no effect.
+// Validate checks a list that is about to be saved. Unlike Compile, it limits the cost of the list, which depends on version, and
+// refuses rules that earlier releases saved, and that have no effect.
 func Validate(list api.RuleList, version search.Version) error {
-	if _, err := Compile(Definition{}.ReplaceRules(list, version), version); err != nil {
-		return err
+	if len(list.Rules) > MaxRuleCount {
+		return NewInvalidError("there are %d rules: the limit is %d", len(list.Rules), MaxRuleCount)
 	}
+	cost := 0
 	for index, definition := range list.Rules {
-		if err := checkField(definition.Field); err != nil {
+		compiled, err := compileRule(definition, version)
+		if err == nil {
+			err = checkField(definition.Field)
+		}
+		if err != nil {
 			return NewInvalidError("rules[%d]: %v", index, err)
+		}
+		if cost += compiled.estimatePreparationCost(); time.Duration(cost) > maxPreparationTime {
+			return NewInvalidError("rules[%d]: the regular expressions up to this rule are too large: use smaller repetition counts and classes", index)
 		}
 	}
 	return nil
@@ -157,14 +168,14 @@ func (s *Set) Apply(input Input, limits Limits) (redacted *batch.Batch, dropped 
 	err = runtime.Run(vector.WorkspaceBytesPerRow*events.RowCount, func(w *vector.Workspace) {
 		for index := range s.rules {
 			if r := &s.rules[index]; r.replacer == nil && r.appliesTo(table) {
-				addMatchingRows(w, &dropped, events, r.selection)
+				addMatchingRows(w, &dropped, events, r.selection, r.restriction)
 			}
 		}
 		for index := range s.rules {
 			if r := &s.rules[index]; r.replacer != nil && r.appliesTo(table) {
 				pass := redaction{rule: r, input: &input, getSentRows: getSentRows, meter: &w.Meter, dropped: dropped, remainingBytes: &limits.MaxAddedBytes}
 				if r.selection != nil {
-					if addMatchingRows(w, &pass.selected, events, r.selection); len(pass.selected) == 0 {
+					if addMatchingRows(w, &pass.selected, events, r.selection, nil); len(pass.selected) == 0 {
 						continue
 					}
 				}

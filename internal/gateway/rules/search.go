@@ -13,17 +13,23 @@ var valueKinds = [batch.KindCount]value.Kind{
 	batch.KindBool: value.Bool, batch.KindInt: value.Int, batch.KindFloat: value.Float, batch.KindString: value.String, batch.KindArray: value.Array,
 }
 
-// addMatchingRows adds the rows of events that selection, the plan of a search, matches. The query engine evaluates it.
-func addMatchingRows(w *vector.Workspace, matches *batch.RowSet, events *batch.Batch, selection *plan.Plan) {
+// addMatchingRows adds the rows of events that selection, the plan of a search, matches, and restriction too unless it is nil.
+// The query engine evaluates them.
+func addMatchingRows(w *vector.Workspace, matches *batch.RowSet, events *batch.Batch, selection, restriction *plan.Plan) {
+	timeRange, predicates := selection.TimeRange, selection.Filter
+	if restriction != nil {
+		timeRange.Min, timeRange.Max = max(timeRange.Min, restriction.TimeRange.Min), min(timeRange.Max, restriction.TimeRange.Max)
+		predicates = slices.Concat(predicates, restriction.Filter)
+	}
 	for first := 0; first < events.RowCount; first += vector.MaxFrameRows {
 		rows := w.FrameArena.NewCodes(min(vector.MaxFrameRows, events.RowCount-first))[:0]
 		for row := first; row < min(first+vector.MaxFrameRows, events.RowCount); row++ {
-			if unixNanos := events.Times[row]; !matches.Contains(row) && unixNanos >= selection.TimeRange.Min && unixNanos <= selection.TimeRange.Max {
+			if unixNanos := events.Times[row]; !matches.Contains(row) && unixNanos >= timeRange.Min && unixNanos <= timeRange.Max {
 				rows = append(rows, uint32(row))
 			}
 		}
 		input := &batchInput{Workspace: w, events: events}
-		for _, row := range input.selectRowsOfAll(selection.Filter, rows) {
+		for _, row := range input.selectRowsOfAll(predicates, rows) {
 			matches.Add(int(row))
 		}
 		w.ReleaseArenas()
