@@ -30,7 +30,11 @@ a date and a time of day in several columns, a zone in its own field, a timestam
 Event keys contain the time, and a request has an ID only if a time has a fraction. So the review starts at cluster version 4, and a fraction in the old reading still identifies the request.
 Keeping the old time in the keys forever was rejected: two rows with one ID and one date would stay equal, and one would be dropped.
 
-What remains: an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and a regrouped retry follows it. `TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected` shows that.
+The first version assumed that an equal request ID suffices. A tester showed that files keep the ID under the time of the first event, so a late retry across the raise was stored twice.
+A record now also has the old reading of that time, and [both are searched](bugs/time-review-hides-stored-request.md). OTLP bodies are not reviewed, since their replies cannot report a guess.
+
+What remains: a regrouped retry after the raise revives an event that was sent before it and then deleted, if the review changes its time. Comparing both readings needs a second time and hash for each row, and was not built.
+Likewise, an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and a regrouped retry follows it. `TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected` shows that.
 Any switch has such an instant, unless an event claims two keys, which the claim log does not allow.
 
 ## Cost

@@ -43,6 +43,9 @@ func TestTimesAreReviewedFromVersion4AndARetryKeepsItsRequestID(t *testing.T) {
 		require.Equal(t, time.Date(2026, time.December, 10, expectedHour, 15, 20, 0, time.UTC).UnixNano(), records[index].Batch.Times[0])
 	}
 	require.Equal(t, records[0].RequestID, records[1].RequestID)
+	firstTimes, _ := records[0].GetRequestTimes()
+	anchorTime, _, _ := records[1].GetEarlierAnchor()
+	require.Equal(t, firstTimes.AnchorTime, anchorTime)
 }
 
 func TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected(t *testing.T) {

@@ -170,6 +170,9 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	if header.SetRequestTimes(times); request.firstAttemptTime < header.ReceiptTime {
 		header.SetFirstAttemptTime(request.firstAttemptTime)
 	}
+	if anchor := result.UnreviewedAnchor; result.ReviewsTimes && !options.SkipsTimeReview && request.isIdempotent() {
+		header.SetEarlierAnchor(times, anchor.UnixNanos, anchor.HasTime)
+	}
 	if request.isIdempotent() && request.idempotencyKey == "" {
 		header.SetMayBeRegrouped()
 	}

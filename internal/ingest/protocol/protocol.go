@@ -72,6 +72,9 @@ type Result struct {
 	UntimedRows batch.RowSet
 	// GuessedTimeRows holds the other rows whose time is [eventtime.Selection.IsGuessed].
 	GuessedTimeRows batch.RowSet
+	// UnreviewedAnchor is the first usable time under Options.SkipsTimeReview, if ReviewsTimes. That is so for JSON, CSV and text.
+	UnreviewedAnchor eventtime.UnreviewedTime
+	ReviewsTimes     bool
 	// KeyTimes is [batch.Header.KeyTimes].
 	KeyTimes []batch.KeyTime
 
@@ -96,6 +99,8 @@ type Sink struct {
 	maxSharedFieldCount int
 	receiptNanos        int64
 	hasFractionalTime   bool
+	unreviewedAnchor    eventtime.UnreviewedTime
+	reviewsTimes        bool
 	untimedRows         batch.RowSet
 	guessedTimeRows     batch.RowSet
 	keyTimes            []batch.KeyTime
@@ -120,6 +125,16 @@ func (s *Sink) EndEvent(unixNanos int64) error {
 func (s *Sink) EndUntimedEvent() error {
 	s.untimedRows.Add(s.RowCount())
 	return s.EndRow(s.receiptNanos)
+}
+
+// AddUnreviewedTime takes that of each event of a protocol whose times are reviewed.
+func (s *Sink) AddUnreviewedTime(unreviewed eventtime.UnreviewedTime) {
+	if s.reviewsTimes = true; !s.unreviewedAnchor.HasTime {
+		s.unreviewedAnchor = unreviewed
+	}
+	if unreviewed.HasTime && !unreviewed.MayRecur {
+		s.AddObservedTime(unreviewed.UnixNanos)
+	}
 }
 
 // MarkTimeGuessed adds the current event to [Result.GuessedTimeRows].
@@ -175,6 +190,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	entry.bodyBytes = len(body)
 	entry.sink.receiptNanos, entry.sink.hasFractionalTime, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), false, entry.sink.untimedRows[:0]
 	entry.sink.keyTimes, entry.sink.guessedTimeRows, entry.sink.yield = entry.sink.keyTimes[:0], entry.sink.guessedTimeRows[:0], options.Yield
+	entry.sink.unreviewedAnchor, entry.sink.reviewsTimes = eventtime.UnreviewedTime{}, false
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime, SkipsReview: options.SkipsTimeReview}
 	entry.sink.DecimalSeparator, entry.sink.MaxBatchBytes = options.DecimalSeparator, cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
 	entry.sink.EventIDField, entry.sink.maxSharedFieldCount = options.EventIDField, cmp.Or(options.maxSharedFieldCount, maxAttributeCount)
@@ -191,7 +207,8 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	entry.result = Result{
 		Batch: events, UntimedRows: entry.sink.untimedRows, GuessedTimeRows: entry.sink.guessedTimeRows,
 		KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
-		RenamePrefixes:  entry.sink.RenamePrefixes,
+		RenamePrefixes:   entry.sink.RenamePrefixes,
+		UnreviewedAnchor: entry.sink.unreviewedAnchor, ReviewsTimes: entry.sink.reviewsTimes,
 		SelfIdentifying: entry.sink.hasFractionalTime || options.Table == tenant.Spans && hasSpanID(events),
 	}
 	return &entry.result, nil

@@ -131,7 +131,7 @@ func planLookups(records []*record, view *clusterview.View, horizon metastore.Cl
 		bounds.MinIDTime, bounds.MaxIDTime = horizon.GetSharedWindow(r.location.Partition, r.ReceiptTime)
 		part := recordLookup{record: r}
 		if comparesRequest {
-			part.requestCount = l.addRequests(r, bounds)
+			part.requestCount = l.addRequests(r, bounds, horizon)
 		}
 		if comparesEvents {
 			part.events, r.err = addEvents(&l.query.Events, r, bounds)
@@ -147,17 +147,25 @@ func planLookups(records []*record, view *clusterview.View, horizon metastore.Cl
 }
 
 // addRequests adds each stored form of the ID of r to the query, and returns their number.
-func (l *streamLookup) addRequests(r *record, bounds batch.ReceiptBounds) int {
-	times, _ := r.GetRequestTimes()
-	query := segment.RequestQuery{MinAnchorTime: times.AnchorTime, MaxAnchorTime: times.AnchorTime}
-	if !times.IsTimed {
-		query.MinAnchorTime, query.MaxAnchorTime = bounds.MinTime, math.MaxInt64
-	}
+func (l *streamLookup) addRequests(r *record, bounds batch.ReceiptBounds, horizon metastore.ClaimHorizon) (count int) {
 	ids := r.ListStoredRequestIDs(r.redactionKey)
-	for _, query.ID = range ids {
-		l.query.Requests = append(l.query.Requests, query)
+	addRange := func(minTime, maxTime int64) {
+		for _, id := range ids {
+			l.query.Requests = append(l.query.Requests, segment.RequestQuery{ID: id, MinAnchorTime: minTime, MaxAnchorTime: maxTime})
+		}
+		count += len(ids)
 	}
-	return len(ids)
+	if times, _ := r.GetRequestTimes(); times.IsTimed {
+		addRange(times.AnchorTime, times.AnchorTime)
+	} else {
+		addRange(bounds.MinTime, math.MaxInt64)
+	}
+	if anchorTime, isTimed, isPresent := r.GetEarlierAnchor(); isTimed {
+		addRange(anchorTime, anchorTime)
+	} else if isPresent && horizon.MayHaveExpired(r.GetFirstAttemptTime()) { // Only that time shows that an untimed request is old.
+		addRange(horizon.GetEarliestReceipt(r.location.Partition, r.GetFirstAttemptTime()), math.MaxInt64)
+	}
+	return count
 }
 
 func addEvents(matcher *batch.EventMatcher, r *record, bounds batch.ReceiptBounds) (_ batch.MatchedEvents, err error) {

@@ -7,6 +7,8 @@ const (
 	anchorTimeTag MemberTag = 4
 	// firstAttemptTag is the member that [Header.SetFirstAttemptTime] adds.
 	firstAttemptTag MemberTag = 15
+	// earlierAnchorTag is the member that [Header.SetEarlierAnchor] adds.
+	earlierAnchorTag MemberTag = 16
 )
 
 // RequestTimes says where the stored ID of a request is, and whether a writer must look it up. Times are Unix nanoseconds.
@@ -68,4 +70,20 @@ func (h *Header) GetFirstAttemptTime() int64 {
 		return math.MaxInt64
 	}
 	return int64(h.Members.GetUint(firstAttemptTag))
+}
+
+// SetEarlierAnchor records the anchor that an attempt at cluster version 3 has had, if that is not the one in times. That version reads some
+// event times differently. Without isTimed, it has read none.
+func (h *Header) SetEarlierAnchor(times RequestTimes, anchorTime int64, isTimed bool) {
+	if isTimed && (!times.IsTimed || anchorTime != times.AnchorTime) {
+		h.Members = h.Members.AppendUint(earlierAnchorTag, uint64(anchorTime))
+	} else if !isTimed && times.IsTimed {
+		h.Members = h.Members.Append(earlierAnchorTag, nil)
+	}
+}
+
+// GetEarlierAnchor returns the arguments of SetEarlierAnchor, if it has recorded them.
+func (h *Header) GetEarlierAnchor() (anchorTime int64, isTimed, isPresent bool) {
+	value, isPresent := h.Members.Get(earlierAnchorTag)
+	return int64(h.Members.GetUint(earlierAnchorTag)), len(value) > 0, isPresent
 }

@@ -23,8 +23,8 @@ type LineClock struct {
 	HasTime   bool
 	// IsGuessed marks a time that the line contradicts, or that has another plausible reading.
 	IsGuessed bool
-	// UnreviewedNanos is [Selection.UnreviewedNanos] for the last line that had a timestamp.
-	UnreviewedNanos int64
+	// Unreviewed is that of the last line that had a usable timestamp before its review.
+	Unreviewed UnreviewedTime
 	// followsWords reports that the last timestamp was not the start of its line.
 	followsWords bool
 	// followsHeader is set from a line with a timestamp and no indentation to the next such line without a timestamp.
@@ -71,7 +71,7 @@ func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 	followedHeader := c.followsHeader
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts); hasTimestamp {
 		if c.UnixNanos, c.HasTime = parser.resolveParts(&parts); c.HasTime {
-			c.UnreviewedNanos = c.UnixNanos
+			c.Unreviewed = UnreviewedTime{UnixNanos: c.UnixNanos, HasTime: true}
 		}
 		c.noteGrepMatch(parser, line)
 	} else if c.readGrepContext(parser, line) {
@@ -90,14 +90,6 @@ func (c *LineClock) ReadObservedLine(parser *Parser, line []byte, observedNanos 
 	var parts timeParts
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts) && !parts.followsText; hasTimestamp {
 		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
-	}
-	if !parser.SkipsReview && !parts.followsText && !IsIndented(line) {
-		alone := LineClock{UnixNanos: c.UnixNanos, HasTime: c.HasTime} // A record has the same time in any request.
-		if alone.reviewLine(parser, line, &parts, hasTimestamp, false) {
-			c.UnixNanos, c.HasTime, c.followsHeader, hasTimestamp = alone.UnixNanos, alone.HasTime, true, true
-		}
-	}
-	if hasTimestamp {
 		hasZone := parser.Zone != nil || parts.hasZone()
 		if !hasZone && observedNanos > 0 && isZoneOffset(time.Unix(0, observedNanos).Sub(time.Unix(0, c.UnixNanos))) {
 			c.HasTime = false

@@ -46,9 +46,8 @@ func (s *Selector) reviewSelection(candidates []candidate, selected Selection) S
 	if r.ReplacedIndex = selected.ReplacedIndex; !r.HasTime || r.UnixNanos != selected.UnixNanos {
 		r.ReplacedIndex = -1
 	}
-	if r.IsGuessed = r.IsGuessed && r.HasTime; selected.HasTime && !selected.MayRecur {
-		r.UnreviewedNanos = selected.UnixNanos
-	}
+	r.IsGuessed, r.IsReviewed = r.IsGuessed && r.HasTime, true
+	r.Unreviewed = UnreviewedTime{UnixNanos: selected.UnixNanos, HasTime: selected.HasTime, MayRecur: selected.MayRecur}
 	return r.Selection
 }
 

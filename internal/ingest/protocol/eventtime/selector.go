@@ -113,6 +113,12 @@ func (s *Selector) isCurrent(unixNanos int64) bool {
 	return s.ReceiptTime.Sub(time.Unix(0, unixNanos)).Abs() <= maxCurrentAge
 }
 
+// UnreviewedTime is the time of an event under Parser.SkipsReview. It identifies and locates a request that was first sent at cluster version 3.
+type UnreviewedTime struct {
+	UnixNanos         int64
+	HasTime, MayRecur bool
+}
+
 // Selection is the time of one event.
 type Selection struct {
 	UnixNanos int64
@@ -122,8 +128,9 @@ type Selection struct {
 	HasTime, MayRecur bool
 	// IsGuessed marks a time that another field contradicts, or that has another plausible reading.
 	IsGuessed bool
-	// UnreviewedNanos, unless 0, is the time under Parser.SkipsReview. It still identifies the request, whose ID must not change.
-	UnreviewedNanos int64
+	// Unreviewed is set if IsReviewed.
+	IsReviewed bool
+	Unreviewed UnreviewedTime
 
 	// index is that of the candidate with the time or its date, or -1 if it is from components. joinedText is that of a candidate.
 	index      int

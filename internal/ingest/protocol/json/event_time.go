@@ -2,6 +2,7 @@ package json
 
 import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/jsonscan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
@@ -70,7 +71,10 @@ func (s *shredder) endEvent() error {
 		}
 	}
 	s.timeCandidates = s.timeCandidates[:0]
-	s.sink.AddObservedTime(selection.UnreviewedNanos)
+	if !selection.IsReviewed {
+		selection.Unreviewed = eventtime.UnreviewedTime{UnixNanos: selection.UnixNanos, HasTime: selection.HasTime, MayRecur: selection.MayRecur}
+	}
+	s.sink.AddUnreviewedTime(selection.Unreviewed)
 	if selection.IsGuessed {
 		s.sink.MarkTimeGuessed()
 	}

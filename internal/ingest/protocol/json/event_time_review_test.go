@@ -191,6 +191,9 @@ func FuzzReviewKeepsEventsAndTheIdentityOfARequest(f *testing.F) {
 			if require.Equal(t, unreviewedErr, err); err == nil {
 				require.Equal(t, unreviewed.Batch.RowCount, reviewed.Batch.RowCount)
 				require.True(t, reviewed.SelfIdentifying || !unreviewed.SelfIdentifying)
+				times := unreviewed.Batch.MeasureRequestTimes(unreviewed.UntimedRows, receiptNanos, receiptNanos)
+				require.Equal(t, times.IsTimed, reviewed.UnreviewedAnchor.HasTime)
+				require.True(t, !times.IsTimed || times.AnchorTime == reviewed.UnreviewedAnchor.UnixNanos)
 				reviewed.Release()
 				unreviewed.Release()
 			}

@@ -42,7 +42,7 @@ func newTextDecoder(sink *protocol.Sink) protocol.Decoder {
 }
 
 func endLine(sink *protocol.Sink, clock *eventtime.LineClock) error {
-	sink.AddObservedTime(clock.UnreviewedNanos)
+	sink.AddUnreviewedTime(clock.Unreviewed)
 	if clock.HasTime {
 		if clock.IsGuessed {
 			sink.MarkTimeGuessed()
