@@ -175,7 +175,7 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 		reply := sendRequestWithTimeout(timeout, http.MethodPost, record.Gateway+"/v1/ingest/"+s.table, s.key, body, headers...)
 		record.End, record.Status = w.getElapsed(), reply.status
 		w.runLocked(func() { request.Attempts = append(request.Attempts, record) })
-		w.checkIngestResponse(request, hasKey || hasFraction, isMalformed, reply)
+		w.checkIngestResponse(request, isMalformed, reply)
 		return reply
 	}
 	if copyDelay := time.Duration(random.IntN(2)) * time.Duration(random.Int64N(int64(40*time.Second))); random.IntN(4) == 0 {
@@ -198,8 +198,8 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 	}
 }
 
-// checkIngestResponse expects `"idempotent": false` unless isIdentified, which does not depend on event IDs.
-func (w *workload) checkIngestResponse(request *ingestRequest, isIdentified, isMalformed bool, reply response) {
+// checkIngestResponse expects `"idempotent": false` exactly for the requests that the history may store more than once.
+func (w *workload) checkIngestResponse(request *ingestRequest, isMalformed bool, reply response) {
 	var body struct {
 		Accepted   int
 		Idempotent *bool
@@ -209,8 +209,8 @@ func (w *workload) checkIngestResponse(request *ingestRequest, isIdentified, isM
 		w.addViolation("ingest: %v", reply.checkErrorForm())
 	case reply.isRetryable(), isMalformed && reply.status == http.StatusBadRequest:
 	case isMalformed, reply.status != http.StatusOK, json.Unmarshal(reply.body, &body) != nil,
-		body.Accepted != request.EventCount, (body.Idempotent == nil || *body.Idempotent) != isIdentified:
-		w.addViolation("ingest of %d events (idempotent %t, malformed %t) returned %s", request.EventCount, isIdentified, isMalformed, reply)
+		body.Accepted != request.EventCount, (body.Idempotent == nil || *body.Idempotent) != request.Idempotent:
+		w.addViolation("ingest of %d events (idempotent %t, malformed %t) returned %s", request.EventCount, request.Idempotent, isMalformed, reply)
 	}
 }
 
