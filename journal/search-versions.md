@@ -25,6 +25,8 @@ of version 1 serves it. Plans of version 1 keep their digests. The cost is that 
 
 The first rule was "a dotted value matches only whole". Existing tests then showed `exception.type:IOException` no longer finding `java.io.IOException`, and the same would hold for a method in a stack trace.
 Letting only the term decide would have kept those, but `user:ann` would still delete `jo.ann`. So values match whole, and a label in camel case marks a name of code, whose qualifiers are optional.
+A test then deleted `danny.DeVito` with `user:DeVito`, so the stored name must now look like code too ([bug](bugs/field-term-matched-part-of-name.md)).
 `Cart.checkout` is not recognized, and needs a wildcard. That failure is the safe one: a search without a match suggests the wildcard, whereas a deletion cannot be undone.
 
 For `ERROR failed with level=debug`, the header could have become the level. But lines with only a header have no level, and a host named `debug` would then make errors droppable. A line that states two levels has none.
+Looking for the other level missed every unknown layout, and lines that state none. So the test is now the reverse: a pair counts only after a known header or other pairs ([bug](bugs/line-level-taken-from-prose.md)).

@@ -18,8 +18,8 @@ var MessageFields = append(slices.Clone(LineFields), "name")
 
 // Attribute is a property of an event that has several conventional field names. Its value is Normalize of the first that exists of:
 //  1. the fields in Fields, in that order;
-//  2. a field with one of those names inside one of LineFields, if that is JSON or logfmt (see [Attribute.FindInLine]);
-//  3. for Level only, a field in StatusFields whose value is FailureStatus.
+//  2. for Level only, a field in StatusFields whose value is FailureStatus;
+//  3. a field with a name in Fields inside one of LineFields, if that is JSON or logfmt (see [Attribute.FindInLine]).
 type Attribute struct {
 	// Name is the field that ingest of OTLP uses, and the suffix of the SQL function event_NAME.
 	Name   string
@@ -86,15 +86,15 @@ func (a *Attribute) Resolve(getField func(name string) value.Value) (normalized,
 			return a.Normalize(content), name
 		}
 	}
+	if a == Level && HasFailed(getField) {
+		return FailureStatus, ""
+	}
 	for _, name := range LineFields {
 		if line := getField(name); line.Kind == value.String {
 			if content := a.FindInLine(line.Text); content.Kind != value.Null {
 				return a.Normalize(content), ""
 			}
 		}
-	}
-	if a == Level && HasFailed(getField) {
-		return FailureStatus, ""
 	}
 	return "", ""
 }

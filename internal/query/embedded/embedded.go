@@ -17,8 +17,8 @@ const maxDepth = 100
 // A logfmt value is a string. An object after text, as console encoders and container runtimes write it, is read too.
 func ListFields(line string) iter.Seq2[string, value.Value] {
 	return func(yield func(string, value.Value) bool) {
-		if trimmed := strings.TrimSpace(line); strings.HasPrefix(trimmed, "{") && strings.HasSuffix(trimmed, "}") {
-			visitMembers(gjson.Parse(trimmed), "", 0, yield)
+		if IsObject(line) {
+			visitMembers(gjson.Parse(strings.TrimSpace(line)), "", 0, yield)
 			return
 		}
 		for name, text := range ListLogfmtPairs(line) {
@@ -30,6 +30,12 @@ func ListFields(line string) iter.Seq2[string, value.Value] {
 			visitMembers(gjson.Parse(line[start:]), "", 0, yield)
 		}
 	}
+}
+
+// IsObject reports whether [ListFields] reads all of line as one JSON object.
+func IsObject(line string) bool {
+	trimmed := strings.TrimSpace(line)
+	return strings.HasPrefix(trimmed, "{") && strings.HasSuffix(trimmed, "}")
 }
 
 // FindField returns the first field of line with the name, or NULL.

@@ -15,25 +15,40 @@ var colorCodePattern = regexp.MustCompile(`\x1b\[[\d;]*m`)
 // other text. A strict decoder would stop at a quoted message, at = inside a value or at an escape such as \xff.
 func ListLogfmtPairs(line string) iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		rest := line
-		if !strings.Contains(rest, "=") {
+		if !strings.Contains(line, "=") {
 			return
-		} else if strings.Contains(rest, "\x1b") {
+		}
+		for word := range ListWords(line) {
+			if key, text := SplitPair(word); text != "" && !yield(key, text) {
+				return
+			}
+		}
+	}
+}
+
+// ListWords yields the parts of line between white space that is outside quotes, without colour codes. It ends at an unterminated quote.
+func ListWords(line string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		rest := line
+		if strings.Contains(rest, "\x1b") {
 			rest = colorCodePattern.ReplaceAllLiteralString(rest, "")
 		}
 		for rest != "" {
 			size := measureWord(rest)
-			if size < 0 {
+			if size < 0 || size > 0 && !yield(rest[:size]) {
 				return
-			}
-			if key, text, _ := strings.Cut(rest[:size], "="); key != "" && !strings.Contains(key, `"`) {
-				if text = unquoteValue(text); text != "" && !yield(key, text) {
-					return
-				}
 			}
 			rest = rest[min(size+1, len(rest)):]
 		}
 	}
+}
+
+// SplitPair returns the key and the unquoted value of a result of [ListWords], or two empty strings if word is no pair.
+func SplitPair(word string) (key, text string) {
+	if key, text, isPair := strings.Cut(word, "="); isPair && key != "" && !strings.Contains(key, `"`) {
+		return key, unquoteValue(text)
+	}
+	return "", ""
 }
 
 // measureWord returns the index of the first white space of text that is outside quotes, or -1 if a quote is unterminated.

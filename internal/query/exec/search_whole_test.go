@@ -105,7 +105,7 @@ func TestLevelTermMatchesTheOneLevelOfAnEvent(t *testing.T) {
 	}
 	rows = append(rows, fields{"level": "ERROR, was debug"}, fields{"level": batch.Array(`["debug"]`)}, fields{"level.name": "debug"},
 		fields{"severity": "error", "log": "level=debug"}, fields{"config": `{"level":"debug"}`}, fields{"severity": 20}, fields{"level": "[DBG]"})
-	const debugRows = "0 1 2 3 19 20"
+	const debugRows = "0 1 2 19 20"
 	require.Equal(t, debugRows, findMatches(t, search.Version2, "event_level() = 'debug'", rows...))
 	for _, source := range []string{"level:debug", "level: debug", "level=debug", "level = DEBUG", "level:<info", "level<=debug", "level:(debug OR trace)"} {
 		assert.Equal(t, debugRows, findMatches(t, search.Version2, formatSearchCall(source), rows...), source)

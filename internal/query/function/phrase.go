@@ -74,11 +74,21 @@ func (p *phrase) allowPadding() {
 	}
 }
 
-// requireWholeNames rejects a match that starts or ends inside an address or a dotted name, if p starts or ends with one.
-func (p *phrase) requireWholeNames(isCode bool) {
+// requireWholeNames returns a copy of p that rejects a match that starts or ends inside an address or a dotted name, if p starts or
+// ends with one. text is that of p, and the kinds are those of findNameEdges.
+func (p *phrase) requireWholeNames(text string, firstKind, lastKind nameKind) *phrase {
+	restricted := *p
+	restricted.edges = nil
 	for _, literals := range p.readings {
-		p.edges = append(p.edges, findNameEdges(literals, isCode))
+		edges := findNameEdges(literals, firstKind, lastKind)
+		edges.hasCamelCase = hasCamelCase(text)
+		restricted.edges = append(restricted.edges, edges)
 	}
+	return &restricted
+}
+
+func (p *phrase) getConstraint() Constraint {
+	return Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder}
 }
 
 func (p *phrase) getEdges(readingIndex int) nameEdges {

@@ -152,7 +152,7 @@ func prepareNestedMatch(kernel *Kernel, a []value.Value, matchLine func(t *searc
 	if constraint.TokenSets == nil || term.hasOtherSpellings {
 		constraint.TokenSets = [][]uint64{nameHashes}
 	}
-	textTerm := newPhraseTerm(text, false, true, term.isVersion2)
+	textTerm := newWrittenTerm(text, term.isVersion2)
 	if text != "" {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}

@@ -111,21 +111,44 @@ func newOperatorTerm(kernel *Kernel, operator, text string, keepsNames bool) (*s
 	return nil, fmt.Errorf("unknown operator %.40q", operator)
 }
 
-func newPhraseTerm(text string, keepsIdentifiers, hasWildcards, keepsNames bool) *searchTerm {
+func newPaddedPhrase(text string, hasWildcards bool) *phrase {
 	p := newPhrase(text, hasWildcards)
 	if !hasWildcards || !strings.Contains(text, "*") {
 		p.allowPadding()
 	}
+	return p
+}
+
+// newWrittenTerm matches text, a field's term as it was written, in any string. With keepsNames, its value must end where a name does.
+func newWrittenTerm(text string, keepsNames bool) *searchTerm {
+	p := newPaddedPhrase(text, true)
 	if keepsNames {
-		p.requireWholeNames(hasCodeName(text))
+		p = p.requireWholeNames(text, noName, fieldValue)
+	}
+	return &searchTerm{constraint: p.getConstraint(), matchString: func(meter *Meter, other string) bool { return p.matchString(meter, other, false) }}
+}
+
+func newPhraseTerm(text string, keepsIdentifiers, hasWildcards, keepsNames bool) *searchTerm {
+	p := newPaddedPhrase(text, hasWildcards)
+	// valuePhrase replaces p for a value that is no sentence.
+	var valuePhrase *phrase
+	if keepsNames {
+		if p = p.requireWholeNames(text, noName, noName); keepsIdentifiers {
+			valuePhrase = p.requireWholeNames(text, fieldValue, fieldValue)
+		}
 	}
 	return &searchTerm{
-		constraint: Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
+		constraint: p.getConstraint(),
 		matchString: func(meter *Meter, other string) bool {
-			if !keepsIdentifiers || !keepsNames || !isWholeName(other) {
-				return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, text)))
+			switch isWhole := keepsIdentifiers && (other == "" || isIdentifier(other, text)); {
+			case valuePhrase == nil || isWhole && !isWholeName(other):
+				return p.matchString(meter, other, isWhole)
+			case !p.matchString(meter, other, false):
+				return false
+			case isWholeName(other):
+				return p.matchString(meter, other, true) || p.matchString(meter, findSimpleName(other), true)
 			}
-			return p.matchString(meter, other, false) && (p.matchString(meter, other, true) || p.matchString(meter, findSimpleName(other), true))
+			return isSentence(other) || valuePhrase.matchString(meter, other, false)
 		},
 	}
 }
@@ -159,7 +182,7 @@ func newQuantityTerm(number string, suffixes []string) *searchTerm {
 		p.tokenSets = append(p.tokenSets, hashTokens(number+suffix))
 	}
 	return &searchTerm{
-		constraint:  Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
+		constraint:  p.getConstraint(),
 		matchString: func(meter *Meter, other string) bool { return p.matchString(meter, other, false) },
 	}
 }

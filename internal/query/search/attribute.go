@@ -40,19 +40,21 @@ func (p *parser) readAttribute(attribute *convention.Attribute) *sql.Node {
 
 // findAttribute returns the value of attribute as the event spells it.
 func (p *parser) findAttribute(attribute *convention.Attribute) *sql.Node {
-	choices, name := p.newFieldNodes(attribute.Fields), attribute.Name
+	var lines, statuses []*sql.Node
+	name := attribute.Name
 	if attribute == convention.Level {
 		name = p.markVersion(name)
-	}
-	for _, line := range p.newFieldNodes(convention.LineFields) {
-		choices = append(choices, p.newSearchCall(function.FindLineAttribute, line, name))
-	}
-	if attribute == convention.Level {
 		for _, status := range p.newFieldNodes(convention.StatusFields) {
-			choices = append(choices, p.newCall(function.MatchFailureStatus, status))
+			statuses = append(statuses, p.newCall(function.MatchFailureStatus, status))
 		}
 	}
-	return p.newCall("coalesce", choices...)
+	for _, line := range p.newFieldNodes(convention.LineFields) {
+		lines = append(lines, p.newSearchCall(function.FindLineAttribute, line, name))
+	}
+	if p.version < Version2 {
+		return p.newCall("coalesce", slices.Concat(p.newFieldNodes(attribute.Fields), lines, statuses)...)
+	}
+	return p.newCall("coalesce", slices.Concat(p.newFieldNodes(attribute.Fields), statuses, lines)...)
 }
 
 // matchLevels returns the term for the levels in names, which are separated by spaces, of the field name. The field level stands for
