@@ -18,16 +18,18 @@ func planCopyLookup(r *record, view *clusterview.View, horizon metastore.ClaimHo
 	if r.err != nil || !mayBeErased && !mayBeExpired {
 		return bounds, 0
 	}
-	minTime, _, err := batch.FindTimeRange(r.payload)
+	minTime, maxTime, err := batch.FindTimeRange(r.payload)
 	if r.err = err; err != nil {
 		return bounds, 0
 	}
-	bounds = batch.CopyBounds{MaxErasedTime: math.MinInt64, MaxExpiredTime: math.MinInt64, MaxUnhashedTime: math.MinInt64, IsRetry: r.isSoftDeleted}
+	bounds = batch.CopyBounds{
+		MaxErasedTime: math.MinInt64, MaxExpiredTime: math.MinInt64, MaxCurrentTime: math.MaxInt64, MaxUnhashedTime: math.MinInt64, IsRetry: r.isSoftDeleted,
+	}
 	if mayBeExpired {
 		if bounds.MaxExpiredTime = horizon.GetLastExpiredTime(); horizon.MayHaveExpired(r.GetFirstAttemptTime()) {
 			bounds.MaxExpiredTime = math.MaxInt64
 		}
-		if minTime <= bounds.MaxExpiredTime {
+		if bounds.MaxCurrentTime = horizon.GetLastCurrentTime(r.ReceiptTime); bounds.MayHaveExpiredID(minTime, maxTime) {
 			maxRevision = cmp.Or(horizon.CommitRevision, horizon.ExpiryRevision) // A backfill must not search the files that it has just written.
 		}
 	}

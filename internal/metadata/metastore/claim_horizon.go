@@ -56,6 +56,12 @@ func (h ClaimHorizon) GetLastExpiredTime() int64 {
 	return int64(h.ExpiredUntil.Add(h.Window/2 - 1).Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.
 }
 
+// GetLastCurrentTime returns the latest time, in Unix nanoseconds, that a sender whose clock is as far ahead as MayHaveExpired allows
+// can have read by receiptTime.
+func (h ClaimHorizon) GetLastCurrentTime(receiptTime int64) int64 {
+	return receiptTime + int64(h.Window/2)
+}
+
 // GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request in
 // partition with sentTime repeats. The margin of a window covers the sender's clock, and an earlier attempt that sentTime does not show.
 func (h ClaimHorizon) GetEarliestReceipt(partition uint32, sentTime int64) int64 {

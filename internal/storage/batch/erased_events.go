@@ -82,8 +82,9 @@ func (b *Batch) ListErasedFingerprints() []Fingerprint {
 type CopyBounds struct {
 	// MaxErasedTime is the latest _time of an erased row.
 	MaxErasedTime int64
-	// MaxExpiredTime is the latest _time of an event whose ID may be stored without a claim.
-	MaxExpiredTime int64
+	// The ID of an event may be stored without a claim if its _time is at most MaxExpiredTime, or is after MaxCurrentTime and so says
+	// nothing of its age. For MaxCurrentTime, math.MaxInt64 selects no event.
+	MaxExpiredTime, MaxCurrentTime int64
 	// MaxUnhashedTime is the latest _time of a redacted row that may have no [SentHashName]. Only its stored fields can show its retry.
 	MaxUnhashedTime int64
 	// MinIDTime and MaxIDTime inclusively bound the receipt time of an erased attempt of an event that has an ID and no time. Without
@@ -92,6 +93,11 @@ type CopyBounds struct {
 	HasIDTimes           bool
 	// IsRetry means that an earlier attempt of the whole request is stored, so no event is new.
 	IsRetry bool
+}
+
+// MayHaveExpiredID reports whether the ID of an event with a _time in the inclusive range may be stored without a claim.
+func (b CopyBounds) MayHaveExpiredID(minTime, maxTime int64) bool {
+	return minTime <= b.MaxExpiredTime || maxTime > b.MaxCurrentTime
 }
 
 // CopyQuery asks for a fingerprint which shows that an earlier copy of the event in Row is stored or erased.
@@ -145,16 +151,15 @@ func (r *Record) ListCopyQueries(bounds CopyBounds) []CopyQuery {
 }
 
 func (b *copyQueryBuilder) addTimedEvent(event keyedEvent) {
-	maxTime := b.MaxErasedTime
-	if event.scheme.isID() {
-		maxTime = max(maxTime, b.MaxExpiredTime)
+	mayHaveCopy := func(unixNanos int64) bool {
+		return unixNanos <= b.MaxErasedTime || event.scheme.isID() && b.MayHaveExpiredID(unixNanos, unixNanos)
 	}
-	if event.keyTime <= maxTime {
+	if mayHaveCopy(event.keyTime) {
 		b.addKey(event, event.keyTime, event.keyTime)
 	}
 	for _, unixNanos := range slices.Compact([]int64{event.unixNanos, event.keyTime}) {
 		// A content key has no such query: a stored row can have that fingerprint too, and another request an equal event.
-		if event.scheme != wholeEventScheme && unixNanos <= maxTime {
+		if event.scheme != wholeEventScheme && mayHaveCopy(unixNanos) {
 			b.addIdentity(event.row, newEventIdentity(event.scheme.computeCode(), event.hash, unixNanos), unixNanos, unixNanos, false)
 		}
 		switch {
