@@ -192,3 +192,9 @@ Two browser tests had races. A wait failed when the redirect to the identity pro
 
 Two unit tests failed once each on overloaded cores. `TestDashboardsFillNeitherTheStoreNorTheSpaceOfOtherTenants` took the temporary `revision_compacted` for a final refusal, with a history of 100 ms, and now repeats that save.
 `TestSmallTableCostsNoIndexAndNoListing` counted 486 reads for 511 files. **The cause is not established;** a repeated task may have shared reads. It now requires no listing, 511 scanned files and at most 511 reads.
+
+## A sequence of checks that outlasted the healing
+
+`TestZoneIsCutOffAndNodesRestartElsewhere` failed once on overloaded cores: one of three `check-stop` calls after the cut succeeded. The failure did not name the node.
+Each call takes 5 s while the controller is cut off, and they ran in sequence. In that run the next controller was elected about 19 s after the cut, and both dead voters were evicted 4 s later. From then on a metastore member may stop,
+so we infer that the last call was right. The three calls now start together, must still all refuse, and log their times.

@@ -8,9 +8,11 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -79,9 +81,16 @@ func TestZoneIsCutOffAndNodesRestartElsewhere(t *testing.T) {
 	}
 	start := time.Now()
 	reconnect := h.partitionNetwork(zone, h.listNames(""), allPackets)
+	// Each check can wait for the cut-off controller, so in sequence the last one could start after the cluster has healed.
+	var checks sync.WaitGroup
 	for _, name := range append([]string{"object-store-1"}, restarted...) {
-		require.ErrorContains(t, h.runCheckStop(name), "do not stop "+name)
+		checks.Go(func() {
+			err := h.runCheckStop(name)
+			t.Logf("the check of %s ended %v after the cut", name, time.Since(start))
+			assert.ErrorContains(t, err, "do not stop "+name)
+		})
 	}
+	checks.Wait()
 	for _, name := range restarted {
 		require.NoError(t, h.runCheckStop(name, "--wait", time.Until(start.Add(healingTarget)).String()))
 	}
