@@ -8,6 +8,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [parsing](parsing.md): parsing requests into columns.
 - [irregular-input](irregular-input.md): storing malformed values instead of refusing their batch.
 - [event-time](event-time.md): finding the time of an event.
+- [event-time-review](event-time-review.md): completing a time from an event's other fields.
 - [unseen-inputs](unseen-inputs.md): how well the parsing rules generalize to new inputs.
 - [shipper-compatibility](shipper-compatibility.md): agents that deviate from their formats.
 - [ingest-rules](ingest-rules.md): drop and redact rules.
@@ -24,6 +25,8 @@ when they were written. The [manual](../README.md) describes the present.
 - [claim-shares](claim-shares.md): each tenant's share of the claims and of the metastore.
 - [stored-request-ids](stored-request-ids.md): recognizing a retry after its claim is gone.
 - [key-columns](key-columns.md): comparing retried events with stored rows.
+- [sent-hashes](sent-hashes.md): comparing events as they were sent.
+- [limits-of-retries](limits-of-retries.md): the retries that stay wrong.
 
 ## Queue and metastore
 
@@ -38,6 +41,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [member-exclusion](member-exclusion.md): letting two members restart while the third is dead.
 - [restore](restore.md): the change log, and detecting a rollback.
 - [recovery](recovery.md): verifying restored state instead of trusting it.
+- [salvage](salvage.md): recovering what only the bucket has.
 
 ## Storage
 
@@ -55,10 +59,12 @@ when they were written. The [manual](../README.md) describes the present.
 - [retention-grace](retention-grace.md): undoing a lowered retention.
 - [erasure](erasure.md): erasing a tenant within a stated time.
 - [deletion](deletion.md): deleting the events that match a condition.
+- [deletion-budget](deletion-budget.md): bounding the work of a deletion's condition.
 
 ## Query language
 
 - [search](search.md): what a search matches.
+- [search-versions](search-versions.md): changing what a search means.
 - [subqueries](subqueries.md): name resolution, static types and subqueries.
 - [expression-types](expression-types.md): one type for each expression.
 - [numeric-text](numeric-text.md): text that spells a number.
@@ -91,6 +97,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [refusals](refusals.md): bounding the cost of refusing requests.
 - [query-isolation](query-isolation.md): why panels were slow beside scans.
 - [query-overload](query-overload.md): scheduling dashboards beside scans.
+- [query-memory-preemption](query-memory-preemption.md): sharing query memory by weight.
 - [reply-memory](reply-memory.md): charging undelivered replies to their tenant.
 - [request-rate](request-rate.md): sharing a bucket's request rate.
 
@@ -101,6 +108,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [differences](differences.md): finding what distinguishes some events.
 - [service-map](service-map.md): a service map at any volume.
 - [alerts](alerts.md): evaluating and delivering alerts.
+- [alert-health](alert-health.md): alerts that never fail silently.
 - [tables](tables.md): named tables and limited keys.
 - [usage](usage.md): usage that can be billed.
 - [sign-in](sign-in.md): OpenID Connect and roles.
