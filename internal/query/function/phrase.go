@@ -184,7 +184,7 @@ func containsLiterals(meter *Meter, text string, literals []string, edges nameEd
 			(index < last || token.IsBoundary(value.ViewBytes(text), end) && edges.allowsEnd(text, end)) {
 			from, index = end, index+1
 		} else {
-			meter.Charge(20 + end - start)
+			meter.Charge(20 + end - start + edges.estimateCost())
 			from = start + 1
 		}
 	}

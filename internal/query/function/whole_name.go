@@ -166,6 +166,14 @@ func findNameEdges(literals []string, firstKind, lastKind nameKind) (edges nameE
 	return edges
 }
 
+// estimateCost returns the nanoseconds that allowsStart and allowsEnd may spend in isInCodeName for one match.
+func (e nameEdges) estimateCost() int {
+	if e.hasCamelCase {
+		return 8 * maxCodeNameBytes
+	}
+	return 0
+}
+
 // allowsStart reports whether text[start:end], a match of the first literal, is not the end of a longer name.
 func (e nameEdges) allowsStart(text string, start, end int) bool {
 	before := text[:start]
