@@ -190,11 +190,11 @@ func (c *checkpoint) toStoredForm(record checkpointRecord) checkpointRecord {
 	return record
 }
 
-// startNewSource makes the source the previous one, whose end a rotated file may still have. Its unacknowledged requests stay, since
-// their events may exist nowhere else.
-func (c *checkpoint) startNewSource() error {
+// startNewSource replaces the source, and keeps previous as the one whose end a rotated file may still have. The unacknowledged requests
+// stay, since their events may exist nowhere else. REQUIRES: previous is not empty, or this run has added no record.
+func (c *checkpoint) startNewSource(previous prefix) error {
 	c.legacy = nil
-	return c.addRecord(checkpointRecord{Sent: &prefix{}, Previous: new(cmp.Or(c.sent, c.previous))})
+	return c.addRecord(checkpointRecord{Sent: &prefix{}, Previous: &previous})
 }
 
 // addRecord returns once record is durable, unless it is an acknowledgement.

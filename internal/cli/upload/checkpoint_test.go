@@ -34,7 +34,7 @@ func TestCheckpointFormat(t *testing.T) {
 	contents, err := os.ReadFile(g.getCheckpointPath())
 	require.NoError(t, err)
 	require.Equal(t, `{"version":3,"source":"/input","sent":{"length":14,"sha256":"b6285c57e8797db5d4c51c80d6f11938afda9b11c6a003549709189e9b4b92a2",`+
-		`"line_digests":"2c8b08da5ce6c3f9c8c283a2b6285c57e879"},"first_size":8}`+"\n", string(contents))
+		`"line_digests":"65c74c15a686b8d31e8527257692c3ad35402c8b08da5ce6c3f9c8c283a2b6285c57e879"},"first_size":8}`+"\n", string(contents))
 }
 
 // A kill leaves the file as it is when a request arrives, perhaps without the acknowledgements, which are not synced.

@@ -82,6 +82,19 @@ func TestProducerThatFailsEarlyKeepsTheCheckpoint(t *testing.T) {
 	require.Equal(t, lines+rotated, g.getStored())
 }
 
+func TestShorterDocumentOnOneLineIsANewSourceUnlessItIsAPartOfTheLast(t *testing.T) {
+	t.Parallel()
+	g := startFakeGateway(t)
+	g.config.IsNewIfChanged = true
+	const document = `[{"id":1},{"id":2},{"id":3},{"id":4}]`
+	require.NoError(t, g.uploadNamedPipe("job", strings.NewReader(document)))
+	for length := 1; length < len(document)-1; length++ {
+		require.ErrorIs(t, g.uploadNamedPipe("job", strings.NewReader(document[:length])), errShortInput, length)
+	}
+	require.NoError(t, g.uploadNamedPipe("job", strings.NewReader(`[{"id":1},{"id":5}]`)))
+	require.Len(t, strings.Fields(g.getStored()), 6)
+}
+
 func TestDroppedEventsAreNotCountedAsStored(t *testing.T) {
 	t.Parallel()
 	for format, contents := range map[eventreader.Format]string{

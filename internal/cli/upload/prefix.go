@@ -18,13 +18,14 @@ var errShortInput = errors.New("the pipe starts with the lines that an earlier r
 	"Check that its producer has not failed. If it is a new source, use --new")
 
 // Each of the first denseDigestLines lines has a digest in prefix.LineDigests, and so has each later one whose number is a power of two.
-const denseDigestLines, lineDigestBytes = 64, 6
+// The first line can be the whole text, so it also has one each time that it has grown by 1/firstLineDigestDivisor.
+const denseDigestLines, firstLineDigestDivisor, lineDigestBytes = 64, 8, 6
 
 // prefix describes the start of a source's text, after decompression and conversion to UTF-8.
 type prefix struct {
 	Length int64  `json:"length"`
 	SHA256 string `json:"sha256"`
-	// LineDigests concatenates the start of the SHA-256 of the text up to the ends of some lines.
+	// LineDigests concatenates the start of the SHA-256 of the text up to some offsets of the first line, and to the ends of some lines.
 	LineDigests string `json:"line_digests,omitempty"`
 }
 
@@ -39,8 +40,10 @@ type prefixReader struct {
 	hashedBytes   int64
 	lineCount     int64
 	lineDigests   string
-	unhashed      bytes.Buffer
-	err           error
+	// digestOffset is the offset of the last digest within the first line.
+	digestOffset int64
+	unhashed     bytes.Buffer
+	err          error
 	// isPipe selects errShortInput for an input that may be a part of sent. A short file, in contrast, has been rotated.
 	isPipe bool
 }
@@ -93,7 +96,21 @@ func (r *prefixReader) hashTo(end int64) prefix {
 	return prefix{Length: end, SHA256: hex.EncodeToString(r.hash.Sum(nil)), LineDigests: r.lineDigests}
 }
 
+func (r *prefixReader) addDigest() {
+	r.lineDigests += hex.EncodeToString(r.hash.Sum(nil)[:lineDigestBytes])
+}
+
 func (r *prefixReader) hashText(text []byte) {
+	for r.lineCount == 0 {
+		nextOffset := r.digestOffset + 1 + r.digestOffset/firstLineDigestDivisor
+		length := nextOffset - r.hashedBytes
+		if length > int64(len(text)) || bytes.IndexByte(text[:length], '\n') >= 0 {
+			break
+		}
+		r.hash.Write(text[:length])
+		r.addDigest()
+		text, r.hashedBytes, r.digestOffset = text[length:], nextOffset, nextOffset
+	}
 	r.hashedBytes += int64(len(text))
 	start, end := 0, 0
 	for line := range bytes.Lines(text) {
@@ -102,7 +119,8 @@ func (r *prefixReader) hashText(text []byte) {
 		}
 		if r.lineCount++; r.lineCount <= denseDigestLines || r.lineCount&(r.lineCount-1) == 0 {
 			r.hash.Write(text[start:end])
-			start, r.lineDigests = end, r.lineDigests+hex.EncodeToString(r.hash.Sum(nil)[:lineDigestBytes])
+			r.addDigest()
+			start = end
 		}
 	}
 	r.hash.Write(text[start:])

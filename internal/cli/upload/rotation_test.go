@@ -38,6 +38,18 @@ func TestRotatedFileIsCompletedAfterItsSuccessorHasStarted(t *testing.T) {
 	}
 }
 
+func TestRotatedFilesWithEqualLinesAreEachStored(t *testing.T) {
+	t.Parallel()
+	g := startFakeGateway(t)
+	for range 3 {
+		g.config.IsNew, g.config.IsNewIfChanged = false, false
+		require.NoError(t, g.uploadRotatedFile("started\nfinished\n"))
+		g.config.IsNew, g.config.IsNewIfChanged = true, true
+		g.uploadVersions("app.log", "")
+	}
+	require.Len(t, g.getMessages(), 6)
+}
+
 // refusingTransport fails its first request, as a gateway that is down does.
 type refusingTransport struct{ hasRefused bool }
 

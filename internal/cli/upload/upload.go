@@ -148,8 +148,8 @@ func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
 		return inputError{err}
 	}
 	defer func() { err = cmp.Or(err, saved.close()) }()
-	if u.config.IsNew {
-		if err := saved.startNewSource(); err != nil {
+	if u.config.IsNew { // It forgets the previous source, for which the next rotated file would be taken if it started with equal lines.
+		if err := saved.startNewSource(prefix{}); err != nil {
 			return err
 		}
 	}
@@ -173,7 +173,7 @@ func (u *Uploader) uploadSource(ctx context.Context, input Input) (err error) {
 		return err
 	}
 	u.config.Warn(input.Label + ": the input does not start with the text that was sent, so it is stored as a new source")
-	if err := saved.startNewSource(); err != nil {
+	if err := saved.startNewSource(cmp.Or(saved.sent, saved.previous)); err != nil {
 		return err
 	}
 	if r.spool != nil {
