@@ -1026,7 +1026,7 @@ paths:
       operationId: releaseWithheldRequests
       summary: Store the requests that a cut-off gateway acknowledged after the key's revocation.
       description: |
-        Stores a few hundred requests per second. If it is interrupted, call it again.
+        Stores a few hundred requests per second. If it is interrupted, call it again. The requests that it has reached are stored even without that, and can no longer be discarded.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters:

@@ -77,13 +77,13 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		catalog.Serve(m.Node, replica, tracker, m.views.GetView)
 		placements := catalog.ServeLocations(m.Node, store)
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
-		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
-			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
-			SyncChangeLog: backups.Sync, SyncAvailableLog: backups.SyncAvailable, ListUploadProblems: placements.ListProblems,
-		})
 		winnerFinder := dedupclient.Resolver{
 			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
 		}
+		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
+			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
+			SyncChangeLog: backups.Sync, SyncAvailableLog: backups.SyncAvailable, ListUploadProblems: placements.ListProblems, WinnerFinder: winnerFinder,
+		})
 		m.register(func() error {
 			if !replica.IsLoaded() {
 				return errors.New("the catalog has not loaded the file entries")

@@ -22,6 +22,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/controller/quarantine"
 	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
@@ -85,6 +86,8 @@ type Dependencies struct {
 	Objects    *objstore.Store
 	Queue      queue.Client
 	Compactors Compactors
+	// WinnerFinder looks up claims, and logs none.
+	WinnerFinder dedupclient.Claimer
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error
 	// SyncAvailableLog is SyncChangeLog, but only for the changes up to loggedRevision if the log cannot be extended.

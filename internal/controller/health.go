@@ -25,7 +25,7 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 			severity = api.SeverityError
 		}
 		problems = append(problems, api.NewProblem("records_quarantined", severity,
-			"%d acknowledged requests are stored but not visible yet, because %s, is an uncommitted pointer, or is still being looked up", counts.DeferredClaims, packmeta.ReasonClaimDeferred))
+			"%d acknowledged requests are stored but not visible yet, because %s, is an uncommitted pointer, or is still being looked up, or because their release is unfinished", counts.DeferredClaims, packmeta.ReasonClaimDeferred))
 	}
 	if count := counts.Quarantined - counts.DeferredClaims; count > 0 {
 		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because a writer could not encode them", count))

@@ -103,7 +103,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	}
 	t.quarantine = quarantine.NewManager(lifetime, quarantine.Dependencies{
 		Metastore: c.Metastore, Entries: c.Entries, Views: c.Views, Objects: c.Objects, Compactors: c.Compactors, RPC: c.rpc,
-		Swapper: swapper, Health: t.health,
+		Swapper: swapper, Health: t.health, WinnerFinder: c.WinnerFinder, SyncChangeLog: c.SyncChangeLog,
 	})
 	storageJobs := maintenance.NewJobDispatcher(maintenance.JobDispatcherConfig{
 		Objects: c.Objects, Views: c.Views, Compactors: c.Compactors, RepairBytesPerSecond: c.RepairMiBPerSecond << 20,

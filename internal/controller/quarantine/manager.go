@@ -6,10 +6,12 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -49,6 +51,10 @@ type Dependencies struct {
 	RPC     *rpc.Client
 	Swapper *swap.Swapper
 	Health  *health.Registry
+	// WinnerFinder looks up claims, and logs none.
+	WinnerFinder dedupclient.Claimer
+	// SyncChangeLog returns once a restore would bring back every change so far.
+	SyncChangeLog func(context.Context) error
 }
 
 // Manager handles the quarantined records during one term. It is safe for concurrent use.
@@ -57,6 +63,10 @@ type Manager struct {
 	lifetime context.Context
 	// repackMutex keeps quarantined records in their packs while an operator's decision is applied to them.
 	repackMutex sync.Mutex
+	// checkedObjects has the packs whose withheld records held no claim at a sweep of this term. repackMutex guards it.
+	checkedObjects map[string]bool
+	// releasingKey is the key whose records an operator's call is replaying, or nil.
+	releasingKey atomic.Pointer[tenant.KeyRef]
 	// replayMutexes maps a tenant.Ref to the *sync.Mutex that an exclusive replay holds from its lookup until its swap.
 	replayMutexes sync.Map
 	// replaySlots bounds the batches that are being replayed, and shares that bound among tenants.

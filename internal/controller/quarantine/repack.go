@@ -12,7 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// SweepPacks reports the withheld records, and frees the packs that only quarantined records keep alive. So no tenant's record
+// SweepPacks reports the withheld records, releases those that hold a claim, and frees the packs that only quarantined records keep alive. So no tenant's record
 // keeps the deleted or expired bytes of another.
 //
 // Invariant: a record moves at most once, since its new pack has no segment and no record of another tenant.
@@ -30,7 +30,7 @@ func (m *Manager) SweepPacks(ctx context.Context) error {
 			}
 		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, m.releaseUncheckedWinners(ctx))...)
 }
 
 // groupPinningRecords returns the items of the live quarantined records by tenant, if entry has no live segment and its pack is

@@ -40,6 +40,9 @@ func (q quarantinedItem) getLocation() dedupclient.Location {
 	return dedupclient.Location{Partition: q.record.Partition, Offset: q.record.QueueOffset}
 }
 
+// isLate reports whether claims may have expired without regard to the record. They have while a released record was withheld.
+func (q quarantinedItem) isLate() bool { return q.record.Reason != packmeta.ReasonClaimDeferred }
+
 // getPointerRequestID returns zero unless the record is an unreadable pointer. It needs no read, since the pack may be unreadable too.
 func (q quarantinedItem) getPointerRequestID() [16]byte {
 	if !payload.IsUnreadableReason(q.record.Reason) {
@@ -77,7 +80,7 @@ func (m *Manager) ReplayDeferredClaims(ctx context.Context) error {
 func (m *Manager) groupQuarantinedByTenant(isClaimDeferred bool) map[tenant.Ref][]quarantinedItem {
 	itemsByTenant := map[tenant.Ref][]quarantinedItem{}
 	for _, q := range m.listQuarantined() {
-		if q.record.IsClaimDeferred() == isClaimDeferred && !q.record.IsWithheld() {
+		if q.record.IsClaimDeferred() == isClaimDeferred && !q.record.IsWithheld() && !m.isBeingReleased(q.record) {
 			itemsByTenant[q.record.Tenant] = append(itemsByTenant[q.record.Tenant], q)
 		}
 	}
@@ -86,6 +89,12 @@ func (m *Manager) groupQuarantinedByTenant(isClaimDeferred bool) map[tenant.Ref]
 
 // replayItems tries each of items, which are of one tenant and in the order of listQuarantined. It returns the first error.
 func (m *Manager) replayItems(ctx context.Context, items []quarantinedItem) error {
+	// A restore must not make a record withheld again once it has claimed, or has been visible.
+	if slices.ContainsFunc(items, func(q quarantinedItem) bool { return q.record.IsReleased() }) {
+		if err := m.SyncChangeLog(ctx); err != nil {
+			return fmt.Errorf("back up the release of withheld requests: %w", err)
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(replayConcurrency)
 	var replayWithRetries func([]quarantinedItem) error
@@ -164,7 +173,7 @@ func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusi
 	}
 	if replay.Data, err = callWriter(ctx, m, payload.ClaimRecord, &payload.QueuedPointer{
 		Pointer: payload.DecodePointer(encoded), Partition: q.record.Partition, QueueOffset: q.record.QueueOffset, Data: encoded,
-		IsLate: !q.record.IsClaimDeferred(), IsExclusive: isExclusive,
+		IsLate: q.isLate(), IsExclusive: isExclusive,
 	}); apierror.HasCode(err, payload.ErrKeyRevoked.Code) {
 		return m.withholdPayload(ctx, q, payload.DecodePointer(encoded))
 	} else if err != nil {

@@ -17,8 +17,8 @@ const (
 	maxBatchCost = 16 << 20
 )
 
-// planBatches splits items into runs of one pack and reason. Only deferred and withheld records share a batch: any other is a pointer,
-// or has failed to be encoded. Below cluster version 3, writers and compactors may not serve batches.
+// planBatches splits items into runs of one pack and reason. Only deferred, released and withheld records share a batch: any other is a
+// pointer, or has failed to be encoded. Below cluster version 3, writers and compactors may not serve batches.
 func planBatches(items []quarantinedItem, clusterVersion int) (batches [][]quarantinedItem) {
 	for len(items) > 0 {
 		first, count := items[0], 1
@@ -46,7 +46,7 @@ func (m *Manager) replayBatch(ctx context.Context, items []quarantinedItem) (ret
 	if err != nil {
 		return bisectItems(items)
 	}
-	request := &payload.RecordBatch{IsLate: !items[0].record.IsClaimDeferred()}
+	request := &payload.RecordBatch{IsLate: items[0].isLate()}
 	var selected, excess []quarantinedItem
 	var first batch.Header
 	cost := 0
@@ -82,13 +82,17 @@ func bisectItems(items []quarantinedItem) [][]quarantinedItem {
 	return slices.Collect(slices.Chunk(items, max(1, (len(items)+1)/2)))
 }
 
-// readItems returns the bytes of each of items, which are of one pack.
-func (m *Manager) readItems(ctx context.Context, items []quarantinedItem) ([][]byte, error) {
+func listItemIndexes(items []quarantinedItem) []int {
 	indexes := make([]int, len(items))
 	for index, q := range items {
 		indexes[index] = q.item
 	}
-	records, data, err := m.readQuarantined(ctx, items[0].entry, indexes)
+	return indexes
+}
+
+// readItems returns the bytes of each of items, which are of one pack.
+func (m *Manager) readItems(ctx context.Context, items []quarantinedItem) ([][]byte, error) {
+	records, data, err := m.readQuarantined(ctx, items[0].entry, listItemIndexes(items))
 	encoded := make([][]byte, len(records))
 	for index, record := range records {
 		encoded[index] = data[record.Offset:][:record.Size]

@@ -66,10 +66,15 @@ func (m *Manager) ResolveWithheld(ctx context.Context, decision *catalogclient.W
 	m.repackMutex.Lock()
 	defer m.repackMutex.Unlock()
 	records := m.listWithheldRecords()[decision.Key]
-	if !decision.IsReleased {
-		return new(len(records)), m.discardRecords(ctx, records)
+	if decision.IsReleased {
+		releasedCount, err := m.releaseRecords(ctx, decision.Key, records)
+		return &releasedCount, err
 	}
-	return new(len(records)), m.replayItems(ctx, records)
+	winnerCount, err := m.releaseWinners(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	return new(len(records) - winnerCount), m.discardRecords(ctx, records) // The winners have left their packs.
 }
 
 // discardRecords stages all records of a pack together, because one large entry already ends a swap.

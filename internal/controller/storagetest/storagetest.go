@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/controller"
 	"github.com/zorvane/zorvane/internal/controller/planner"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
@@ -58,6 +59,9 @@ type Cluster struct {
 	Config controller.Config
 	// ManifestCacheSize is used by StartCatalog. By default every listing reads its manifests.
 	ManifestCacheSize int64
+	// SyncChangeLog and FindWinner are used by StartCatalog. By default the log is always synced, and there are no claims.
+	SyncChangeLog func(context.Context) error
+	FindWinner    WinnerLookup
 	// Controller is that of the last StartCatalog.
 	Controller *controller.Controller
 
@@ -70,6 +74,18 @@ type Cluster struct {
 	nodeCount       int
 }
 
+// WinnerLookup returns the winner of a claim's request, or the claim's own location if there is none.
+type WinnerLookup func(dedupclient.Claim) (dedupclient.Location, error)
+
+// Claim implements [dedupclient.Claimer].
+func (findWinner WinnerLookup) Claim(_ context.Context, claims []dedupclient.Claim) (winners []dedupclient.Location, err error) {
+	winners = make([]dedupclient.Location, len(claims))
+	for index := 0; index < len(claims) && err == nil; index++ {
+		winners[index], err = findWinner(claims[index])
+	}
+	return winners, err
+}
+
 // Start returns a cluster with three object store endpoints, and no catalog or compactor yet.
 func Start(t testing.TB) *Cluster {
 	config := metastoretest.StartServer(t)
@@ -80,6 +96,8 @@ func Start(t testing.TB) *Cluster {
 			SweepInterval: 20 * time.Millisecond,
 		},
 	}
+	c.SyncChangeLog = func(context.Context) error { return nil }
+	c.FindWinner = func(claim dedupclient.Claim) (dedupclient.Location, error) { return claim.Location, nil }
 	c.Objects, c.Backends = objstoretest.NewStore(3)
 	c.watcher = c.Metastore.WatchView("")
 	c.rpc = nodetest.Start(t, "gateway", "gateway-0").RPC
@@ -131,7 +149,8 @@ func (c *Cluster) StartCatalog() (stop func()) {
 	tracker := freshness.NewTracker(freshness.Sources{Metastore: c.Metastore, Views: c.watcher, Queue: c.Queue}, c.Metastore.ReadSnapshot)
 	catalog.Serve(n, replica, tracker, c.watcher.GetView)
 	candidate := controller.New(n, c.Config, controller.Dependencies{
-		SyncChangeLog:      func(context.Context) error { return nil },
+		SyncChangeLog:      c.SyncChangeLog,
+		WinnerFinder:       c.FindWinner,
 		SyncAvailableLog:   func(context.Context) (int64, error) { return math.MaxInt64, nil },
 		ListUploadProblems: func() []api.Problem { return nil },
 		Metastore:          c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactorclient.Client{RPC: n.RPC},
@@ -163,6 +182,12 @@ func (c *Cluster) StartCompactor() (stop func()) {
 		n.Close()
 		cancel()
 	})
+}
+
+// StartFailingCompactor registers a compactor that serves no procedure.
+func (c *Cluster) StartFailingCompactor() (stop func()) {
+	n := nodetest.Start(c.t, compactorclient.Role, c.newNodeName(compactorclient.Role))
+	return c.register(n.Role, n.Name, n.URL, func() { n.Close() })
 }
 
 // StartWriter registers a writer that serves only [payload.ClaimRecord].

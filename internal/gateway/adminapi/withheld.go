@@ -25,6 +25,9 @@ func (a *API) newWithheldHandler(isReleased bool) httpapi.Handler {
 		if err != nil {
 			return err
 		}
+		if err := a.waitForChangeLog(r.Context(), "the decision is applied, but a restore could undo it"); err != nil {
+			return err
+		}
 		return httpapi.WriteJSON(w, http.StatusOK, api.WithheldRequests{Requests: requestCount})
 	}
 }

@@ -138,8 +138,10 @@ type QuarantinedRecord struct {
 // ReasonClaimDeferred is the Reason of a record that is claimed again when it is replayed. It is specified in docs/formats/claim.md.
 const ReasonClaimDeferred = "an earlier copy is in an unavailable partition"
 
-// IsClaimDeferred reports whether Reason is [ReasonClaimDeferred].
-func (r *QuarantinedRecord) IsClaimDeferred() bool { return r.Reason == ReasonClaimDeferred }
+// IsClaimDeferred reports whether the record only waits for its claim: Reason is [ReasonClaimDeferred], or the record is released.
+func (r *QuarantinedRecord) IsClaimDeferred() bool {
+	return r.Reason == ReasonClaimDeferred || r.IsReleased()
+}
 
 // ItemCount returns the number of segments and quarantined records. Items are numbered from 0, segments first.
 func (p *Pack) ItemCount() int {
