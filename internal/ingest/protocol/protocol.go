@@ -127,7 +127,8 @@ func (s *Sink) EndUntimedEvent() error {
 	return s.EndRow(s.receiptNanos)
 }
 
-// AddUnreviewedTime takes that of each event of a protocol whose times are reviewed.
+// AddUnreviewedTime takes that of each event of a protocol whose times are reviewed. Only that time identifies the request: one that
+// the review adds may be a time that the event mentions, which its next occurrence mentions too.
 func (s *Sink) AddUnreviewedTime(unreviewed eventtime.UnreviewedTime) {
 	if s.reviewsTimes = true; !s.unreviewedAnchor.HasTime {
 		s.unreviewedAnchor = unreviewed

@@ -75,7 +75,9 @@ func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 		}
 		c.noteGrepMatch(parser, line)
 	} else if c.readGrepContext(parser, line) {
-		c.IsGuessed = false
+		if c.IsGuessed = false; c.HasTime {
+			c.Unreviewed = UnreviewedTime{UnixNanos: c.UnixNanos, HasTime: true}
+		}
 		return true
 	}
 	if parser.SkipsReview {

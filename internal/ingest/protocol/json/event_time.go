@@ -78,11 +78,8 @@ func (s *shredder) endEvent() error {
 	if selection.IsGuessed {
 		s.sink.MarkTimeGuessed()
 	}
-	switch {
-	case !selection.HasTime:
+	if !selection.HasTime {
 		return s.sink.EndUntimedEvent()
-	case selection.MayRecur:
-		return s.sink.EndRow(selection.UnixNanos) // It does not identify the request.
 	}
-	return s.sink.EndEvent(selection.UnixNanos)
+	return s.sink.EndRow(selection.UnixNanos)
 }

@@ -176,6 +176,26 @@ func TestReviewKeepsTheIdentityOfARequest(t *testing.T) {
 	}
 }
 
+func TestTimeThatOnlyTheReviewFindsDoesNotIdentifyARequest(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{
+		"WARN stale heartbeat 2026-12-01 10:00:00.250 from node-3",
+		"ERROR invalid timestamp 2020-01-01T00:00:00.250Z in request\nINFO request rejected",
+		"INFO a.b 2026-12-10 07:00:00 started\nERROR root 2026-12-10 09:15:20,123 lost",
+		`{"msg":"reminder sent","day":"2026-06-01","time":"19:00:00.250"}`,
+		"csv:day,time\n2026-12-10,09:15:20.250",
+	} {
+		_, isSelfIdentifying := readTimes(t, protocol.Options{}, body)
+		assert.False(t, isSelfIdentifying, body)
+	}
+}
+
+func TestFractionInGrepContextIdentifiesARequest(t *testing.T) {
+	t.Parallel()
+	_, isSelfIdentifying := readTimes(t, protocol.Options{}, "app.log:2026-12-10 09:15:20.000 up\napp.log-2026-12-10 09:15:20.250 down")
+	assert.True(t, isSelfIdentifying)
+}
+
 func FuzzReviewKeepsEventsAndTheIdentityOfARequest(f *testing.F) {
 	for _, bodies := range reviewedTimes {
 		for _, body := range bodies {
@@ -190,7 +210,7 @@ func FuzzReviewKeepsEventsAndTheIdentityOfARequest(f *testing.F) {
 			unreviewed, unreviewedErr := decode([]byte(strings.TrimPrefix(body, "csv:")), options)
 			if require.Equal(t, unreviewedErr, err); err == nil {
 				require.Equal(t, unreviewed.Batch.RowCount, reviewed.Batch.RowCount)
-				require.True(t, reviewed.SelfIdentifying || !unreviewed.SelfIdentifying)
+				require.Equal(t, unreviewed.SelfIdentifying, reviewed.SelfIdentifying)
 				times := unreviewed.Batch.MeasureRequestTimes(unreviewed.UntimedRows, receiptNanos, receiptNanos)
 				require.Equal(t, times.IsTimed, reviewed.UnreviewedAnchor.HasTime)
 				require.True(t, !times.IsTimed || times.AnchorTime == reviewed.UnreviewedAnchor.UnixNanos)

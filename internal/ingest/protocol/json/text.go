@@ -47,7 +47,7 @@ func endLine(sink *protocol.Sink, clock *eventtime.LineClock) error {
 		if clock.IsGuessed {
 			sink.MarkTimeGuessed()
 		}
-		return sink.EndEvent(clock.UnixNanos)
+		return sink.EndRow(clock.UnixNanos)
 	}
 	return sink.EndUntimedEvent()
 }
