@@ -24,7 +24,8 @@ The row's time is a tweak, so equal redacted values cannot be linked. Each contr
 
 A gateway spends 240 to 275 ns more on each event of a request in which a rule changes every event, in three runs. Each changed row adds about 18 bytes to its record, and 8 to its file.
 
-Rows that were redacted before the raise have no such hash. Their fingerprints must keep matching, but the old comparison is what loses events. It therefore applies only to tenants that are older than the raise, and to events that are timed before it.
+Rows that were redacted before the raise have no such hash. Their fingerprints must keep matching, but the old comparison is what loses events. It therefore applies only to tenants that are older than the raise, and to events that are timed before it or
+[before the latest row that the tenant had then](bugs/raise-revived-redacted-future-event.md).
 
 The claims stay plain. A key has to be equal under all rules and on all gateways, so encrypting it means that writers claim both forms for a window after the raise, and a mistake there stores every retry twice.
 

@@ -27,7 +27,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -172,7 +171,7 @@ func (c *Controller) Run(ctx context.Context, tasks ...Task) {
 // wrapRedactionKey retries until it succeeds or ctx ends. Each step of a rotation of secrets restarts the controller, and so calls it.
 func (c *Controller) wrapRedactionKey(ctx context.Context, leadership *metastore.Leadership) {
 	for backoff := (retry.Backoff{}); ; {
-		err := leadership.WrapRedactionKey(ctx, clock.Now(), c.wrappingKeys...)
+		err := leadership.WrapRedactionKey(ctx, c.setUnhashedTimes, c.wrappingKeys...)
 		if err == nil || !backoff.Wait(ctx) {
 			return
 		}

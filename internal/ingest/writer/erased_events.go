@@ -36,9 +36,7 @@ func planCopyLookup(r *record, view *clusterview.View, horizon metastore.ClaimHo
 	if !mayBeErased {
 		return bounds, maxRevision
 	}
-	if bounds.MaxErasedTime = owner.MaxDeletedTime; int64(owner.Incarnation) < view.RedactionKey.VersionRevision {
-		bounds.MaxUnhashedTime = view.RedactionKey.CreatedAt.UnixNano()
-	}
+	bounds.MaxErasedTime, bounds.MaxUnhashedTime = owner.MaxDeletedTime, view.RedactionKey.GetMaxUnhashedTime(owner.Ref())
 	// Within the window, the claim of an ID outlives its row. After it, only the age of the request tells a retry from a reuse of that ID.
 	if times, _ := r.GetRequestTimes(); r.EventIDField != "" && horizon.MayHaveExpired(times.SentTime) {
 		sentTime := max(times.SentTime, math.MinInt64+int64(horizon.Window))

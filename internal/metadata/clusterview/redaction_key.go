@@ -4,8 +4,11 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // RedactionKeyPurpose derives from each cluster secret the key that wraps the [RedactionKey].
@@ -20,6 +23,16 @@ type RedactionKey struct {
 	// and if it was received before CreatedAt.
 	VersionRevision int64     `json:"version_revision"`
 	CreatedAt       time.Time `json:"created_at"`
+	// FutureRowTimes has, by tenant ID, the latest _time of the rows that were stored or erased at CreatedAt, in Unix nanoseconds, if that is later.
+	FutureRowTimes map[string]int64 `json:"future_row_times,omitempty"`
+}
+
+// GetMaxUnhashedTime returns the latest _time, in Unix nanoseconds, of a row of owner that can have been redacted without the key.
+func (k RedactionKey) GetMaxUnhashedTime(owner tenant.Ref) int64 {
+	if int64(owner.Incarnation) >= k.VersionRevision {
+		return math.MinInt64
+	}
+	return max(k.CreatedAt.UnixNano(), k.FutureRowTimes[owner.ID])
 }
 
 func newWrappingCipher(wrappingKey []byte) cipher.AEAD {
