@@ -147,6 +147,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 func (c *Controller) Run(ctx context.Context, tasks ...Task) {
 	var follower sync.WaitGroup
 	defer follower.Wait()
+	follower.Go(func() { c.Metastore.FollowMemberClocks(ctx) })
 	follower.Go(func() {
 		c.stopwatch.FollowSavedTime(ctx, c.Metastore, func() bool { return c.current.Load() != nil })
 	})

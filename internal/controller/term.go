@@ -22,7 +22,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/querycost"
@@ -75,7 +74,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	swapper := swap.NewSwapper(store, c.Entries, c.Views)
 	t := &term{
 		Controller: c, lifetime: lifetime, health: health.NewRegistry(c.Logger, c.metrics.errors),
-		clock: clustertime.NewClock(store, c.Entries, c.Views, c.stopwatch),
+		clock: clustertime.NewClock(store, c.Entries, c.Views, c.stopwatch, c.Metastore.GetWallTime),
 	}
 	t.dispatcher = compaction.NewDispatcher(c.Schedule, compaction.Dependencies{
 		Entries: c.Entries, Views: c.Views, Compactors: c.Compactors, Swapper: swapper, GetTime: t.clock.GetTime,
@@ -91,7 +90,7 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 	}}
 	t.usage = metering.NewRecorder(metering.Dependencies{
 		Entries: c.Entries, Views: c.Views, Objects: c.Objects, Swapper: swapper, AcquireName: rewriter.AcquireName, GetTime: t.clock.GetTime, Logger: c.Logger,
-		ReadWallTime: clock.Now,
+		ReadWallTime: c.Metastore.GetWallTime,
 		CollectCosts: func(ctx context.Context, url string, stored *packmeta.UsageCursor) (*querycost.Costs, error) {
 			return querycost.CollectProcedure.Call(ctx, c.rpc, url, stored)
 		},

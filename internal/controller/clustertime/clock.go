@@ -104,8 +104,8 @@ type Clock struct {
 }
 
 // NewClock returns the clock of one term. stopwatch is that of the process.
-func NewClock(store Store, entries VersionSource, views clusterview.ViewSource, stopwatch *Stopwatch) *Clock {
-	return &Clock{store: store, entries: entries, views: views, stopwatch: stopwatch, readWallTime: clock.Now}
+func NewClock(store Store, entries VersionSource, views clusterview.ViewSource, stopwatch *Stopwatch, readWallTime func() time.Time) *Clock {
+	return &Clock{store: store, entries: entries, views: views, stopwatch: stopwatch, readWallTime: readWallTime}
 }
 
 // GetTime returns the latest reading. An old reading only delays what depends on it.

@@ -19,7 +19,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -87,7 +86,7 @@ func Run(ctx context.Context, leadership *metastore.Leadership, config Config, d
 	group.Go(func() { c.repeatOnChange(ctx, "check confirmed claims", c.alignConfirmedPositions) })
 	group.Go(func() { c.repeat(ctx, "survey partitions", surveyInterval, c.surveyPartitions) })
 	group.Go(func() {
-		for backoff := (retry.Backoff{}); leadership.InitializeClaimHorizon(ctx, clock.Now(), c.DeduplicationWindow) != nil && backoff.Wait(ctx); {
+		for backoff := (retry.Backoff{}); leadership.InitializeClaimHorizon(ctx, c.Partitions.GetWallTime(), c.DeduplicationWindow) != nil && backoff.Wait(ctx); {
 			c.Logger.Warn("retrying", "step", "initialize the claim horizon")
 		}
 		c.repeat(ctx, "expire claims", getTickInterval(c.DeduplicationWindow), c.expireClaims)

@@ -14,7 +14,6 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -218,7 +217,7 @@ func (c *controller) expireClaims(ctx context.Context) error {
 		dataEnds[id] = unknownEnd
 	}
 	state.StoresAllIDs = state.StoresAllIDs || flushErr == nil && view.GetClusterVersion() >= release.ClusterVersion3
-	c.claimsPercent, state.tickTime = claimsPercent, clock.Now().UTC().Truncate(time.Millisecond)
+	c.claimsPercent, state.tickTime = claimsPercent, c.Partitions.GetWallTime().UTC().Truncate(time.Millisecond)
 	if flushErr == nil && (dataPercent < 100 || claimsPercent >= maxRetainedClaimsPercent) {
 		state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
 	}
@@ -247,7 +246,7 @@ func (c *controller) flushPartitions(ctx context.Context, view *clusterview.View
 		hasDiverged := errors.Is(err, queue.ErrDiverged)
 		if hasDiverged {
 			if backlog, err = c.Queue.FlushPartition(ctx, partition.ID, queue.Position{}); err == nil {
-				err = c.Partitions.RecordLoss(ctx, clusterview.Loss{Partition: partition.ID, IsClaims: partition.Kind == clusterview.PartitionClaims, Time: clock.Now()})
+				err = c.Partitions.RecordLoss(ctx, clusterview.Loss{Partition: partition.ID, IsClaims: partition.Kind == clusterview.PartitionClaims, Time: c.Partitions.GetWallTime()})
 			}
 		}
 		mutex.Lock()

@@ -2,7 +2,6 @@ package alerting
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -37,8 +36,7 @@ func selectMedian(own time.Time, members []time.Time) time.Time {
 	if len(members) == 1 {
 		return own
 	}
-	sorted := slices.SortedFunc(slices.Values(members), time.Time.Compare)
-	return getEarlierTime(getLatestTime(own, sorted[(len(sorted)-1)/2]), sorted[len(sorted)/2])
+	return clock.SelectMedian(own, members)
 }
 
 // keepClockSynced runs until ctx ends.

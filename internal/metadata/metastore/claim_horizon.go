@@ -23,7 +23,7 @@ const claimHorizonKey = schema.RecordPrefix + "claim-horizon"
 //
 // Invariant: it is stored before the trim that it describes. A writer reads it after its claims, so it covers every claim that those missed.
 type ClaimHorizon struct {
-	// ExpiredUntil is the controller's wall clock when the newest expired claims were logged.
+	// ExpiredUntil is the controller's GetWallTime when the newest expired claims were logged.
 	ExpiredUntil time.Time `json:"expired_until"`
 	// Window is the deduplication window.
 	Window time.Duration `json:"window"`

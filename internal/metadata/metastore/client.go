@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
@@ -64,6 +65,8 @@ type connection struct {
 	isNodeStopped atomic.Bool
 	// isNodeReplaced is true while another process is known to hold the name that this one registered.
 	isNodeReplaced atomic.Bool
+	// memberStartTime is the members' median wall time at an uptime of zero. It is nil until FollowMemberClocks has read it.
+	memberStartTime atomic.Pointer[time.Time]
 
 	// setWaitReason receives the error that names the nodes that block an upgrade, and nil once none does.
 	setWaitReason func(error)

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,9 +14,13 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/etcdclient"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-const clockServiceName = "zorvane.metastore.Clock"
+const (
+	clockServiceName  = "zorvane.metastore.Clock"
+	clockReadInterval = time.Second
+)
 
 // RegisterClockService adds a service that returns the wall time to a member's gRPC server.
 func RegisterClockService(server *grpc.Server) {
@@ -53,4 +58,26 @@ func (c DocumentStore) ReadMemberClocks(ctx context.Context) (startTimes []time.
 		return nil, fmt.Errorf("%w: %d of %d members report their time", metaapi.ErrUnavailable, len(startTimes), len(c.etcd.Endpoints))
 	}
 	return startTimes, nil
+}
+
+// FollowMemberClocks keeps the members' time in GetWallTime current until ctx ends. Without a majority, that time advances by the monotonic clock.
+func (c *Client) FollowMemberClocks(ctx context.Context) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); pause = clockReadInterval {
+		if members, err := c.ReadMemberClocks(ctx); err == nil {
+			previous := cmp.Or(c.memberStartTime.Load(), &time.Time{})
+			c.memberStartTime.Store(new(clock.SelectMedian(*previous, members)))
+		}
+	}
+}
+
+// GetWallTime returns the later of this process's wall time and the members' median, if FollowMemberClocks has read that. An early
+// time would hide expired claims from writers, and bill events to an hour that is final.
+func (c *connection) GetWallTime() time.Time {
+	now := clock.Now()
+	if startTime := c.memberStartTime.Load(); startTime != nil {
+		if memberTime := startTime.Add(clock.GetUptime()); memberTime.After(now) {
+			return memberTime
+		}
+	}
+	return now
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -22,7 +21,7 @@ func CheckClaimedRange(ctx context.Context, store metastore.PartitionStore, queu
 	defer cancel()
 	backlog, err := queueClient.GetBacklog(queueContext, r.Partition, queue.Position(r.Claimed))
 	if errors.Is(err, queue.ErrDiverged) {
-		loss := clusterview.Loss{Partition: r.Partition, StartOffset: r.Committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: clock.Now()}
+		loss := clusterview.Loss{Partition: r.Partition, StartOffset: r.Committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: store.GetWallTime()}
 		return errors.Join(err, store.ResetPartition(ctx, metastore.Reset{Partition: r.Partition, Previous: r.Committed, Next: r.Committed, Losses: []clusterview.Loss{loss}}))
 	}
 	if err == nil && backlog.Trimmed.Offset > r.Committed.Offset {

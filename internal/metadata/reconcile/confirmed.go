@@ -6,7 +6,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -20,7 +19,7 @@ func CheckConfirmedPosition(ctx context.Context, store metastore.PartitionStore,
 		return false, err
 	}
 	if _, err = queueClient.GetBacklog(ctx, partition, queue.Position(confirmed)); errors.Is(err, queue.ErrDiverged) {
-		return false, store.RecordLoss(ctx, clusterview.Loss{Partition: partition, IsClaims: true, Time: clock.Now()})
+		return false, store.RecordLoss(ctx, clusterview.Loss{Partition: partition, IsClaims: true, Time: store.GetWallTime()})
 	}
 	return err == nil, err
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -26,7 +25,7 @@ func RewindPartition(ctx context.Context, store metastore.PartitionStore, queueC
 	}
 	// A writer may have claimed records after the committed position before they were lost.
 	loss := clusterview.Loss{
-		Partition: partition, StartOffset: committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: clock.Now(),
+		Partition: partition, StartOffset: committed.Offset, EndOffset: clusterview.UnboundedOffset, Time: store.GetWallTime(),
 	}
 	return store.ResetPartition(ctx, metastore.Reset{Partition: partition, Previous: committed, Next: clusterview.Position(next), Losses: []clusterview.Loss{loss}})
 }
