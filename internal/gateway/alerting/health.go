@@ -49,7 +49,7 @@ func (s *State) findHealthAlert() (last *instance) {
 // fireHealthAlert adds cause to the health alert. Unless that fires already, it starts at since, the end of the first affected window.
 func (s *State) fireHealthAlert(tenantID, ruleID string, cause healthCause, since time.Time) {
 	alert := s.findHealthAlert()
-	if alert == nil || !alert.isActive() {
+	if s.recoveredAt = (time.Time{}); alert == nil || !alert.isActive() {
 		if since = getLatestTime(since, s.RuleCreatedAt); alert != nil {
 			since = getLatestTime(since, alert.EndsAt.Add(time.Millisecond))
 		}

@@ -45,8 +45,9 @@ type Rule struct {
 	CreatedAt time.Time       `json:"created_at"`
 	UpdatedAt time.Time       `json:"updated_at"`
 	UpdatedBy string          `json:"updated_by"`
-	// PreviousDelay is the longest Delay of the versions that this one has replaced within previousDelayLifetime.
+	// PreviousDelay and PreviousEvery are the longest Delay and Every of the versions that this one has replaced within previousDelayLifetime.
 	PreviousDelay tenant.Duration `json:"previous_delay,omitempty"`
+	PreviousEvery tenant.Duration `json:"previous_every,omitempty"`
 	// ExternalURL is the address of the web UI for the links in notifications.
 	ExternalURL string `json:"external_url"`
 }
@@ -56,9 +57,19 @@ const previousDelayLifetime = time.Hour
 
 // ReplaceVersion makes r the successor of previous.
 func (r *Rule) ReplaceVersion(previous *Rule) {
-	if r.CreatedAt, r.PreviousDelay = previous.CreatedAt, previous.Delay; r.UpdatedAt.Sub(previous.UpdatedAt) < previousDelayLifetime {
-		r.PreviousDelay = max(previous.Delay, previous.PreviousDelay)
+	r.CreatedAt, r.PreviousDelay, r.PreviousEvery = previous.CreatedAt, previous.Delay, previous.Every
+	if r.UpdatedAt.Sub(previous.UpdatedAt) < previousDelayLifetime {
+		r.PreviousDelay, r.PreviousEvery = max(previous.Delay, previous.PreviousDelay), max(previous.Every, previous.PreviousEvery)
 	}
+}
+
+// findGaplessEnd returns end, or an earlier time if a window of r that ends then would start after the last window of the replaced version.
+func (r *Rule) findGaplessEnd(tenantID string, end time.Time) time.Time {
+	if r.PreviousEvery <= r.Every {
+		return end
+	}
+	previous := Rule{AlertRule: api.AlertRule{ID: r.ID, Every: r.PreviousEvery}}
+	return getEarlierTime(end, previous.getSchedule(tenantID).findPreviousEnd(end).Add(r.Range.Duration()))
 }
 
 // AllowsTables reports whether a key that may use keyTables may read each of tables.
@@ -151,6 +162,11 @@ func (r *Rule) getSchedule(tenantID string) schedule {
 // findLastEnd returns the last end of a window that is not after instant.
 func (s schedule) findLastEnd(instant time.Time) time.Time {
 	return instant.Add(-s.phase).Truncate(s.every).Add(s.phase).UTC()
+}
+
+// findPreviousEnd returns the last end of a window that is before instant.
+func (s schedule) findPreviousEnd(instant time.Time) time.Time {
+	return s.findLastEnd(instant.Add(-time.Nanosecond))
 }
 
 // findLastDueEnd returns the end of the last window that is due at instant.

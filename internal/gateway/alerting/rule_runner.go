@@ -61,6 +61,8 @@ type ruleRunner struct {
 	deliveryRequests map[api.AlertDestination]chan struct{}
 	// dueAt is when the first evaluation that is not done was or will be due. nextEnd is that minus the delay, and zero until the rule has started.
 	dueAt, nextEnd time.Time
+	// minDueAt is the earliest time from which lateness counts. dueAt can precede it after an edit or a move.
+	minDueAt time.Time
 	outcome
 	// defects are those of the statement of rule.
 	defects          []string
@@ -108,18 +110,26 @@ func (r *ruleRunner) setRuleLocked(definition json.RawMessage) {
 
 // resumeLocked sets dueAt and nextEnd for a new version of the rule, so that the windows that an earlier one has not evaluated stay due.
 func (r *ruleRunner) resumeLocked(rule *Rule) {
-	delay := rule.Delay.Duration()
+	delay, s := rule.Delay.Duration(), rule.getSchedule(r.tenant.ref.ID)
+	// A new owner repeats the last window before the stored progress, so only the following one can be late.
+	findMinDueAt := func(limit time.Time) time.Time {
+		return getLatestTime(r.dueAt, getEarlierTime(s.findPreviousEnd(r.nextEnd).Add(s.every+delay), limit))
+	}
 	switch {
 	case r.rule != nil && r.rule.CreatedAt.Equal(rule.CreatedAt):
-		r.nextEnd = getEarlierTime(r.nextEnd, rule.UpdatedAt.Add(-delay))
+		r.minDueAt = getEarlierTime(getLatestTime(r.dueAt, r.minDueAt), rule.UpdatedAt)
+		r.nextEnd = rule.findGaplessEnd(r.tenant.ref.ID, getEarlierTime(r.nextEnd, rule.UpdatedAt.Add(-delay)))
 	case r.isStarted:
 		r.nextEnd = rule.CreatedAt.Add(-delay)
 	case r.state.RuleCreatedAt.Equal(rule.CreatedAt) && !r.state.BacklogStart.IsZero():
 		r.nextEnd = r.state.BacklogStart
 	case r.dueAt.After(rule.UpdatedAt):
 		r.nextEnd = r.dueAt.Add(-delay)
+		r.minDueAt = findMinDueAt(r.tenant.GetTime())
 	default: // The previous owner may have stored its progress under an earlier version.
 		r.nextEnd = getLatestTime(r.dueAt, rule.CreatedAt).Add(-max(delay, rule.PreviousDelay.Duration()))
+		r.minDueAt = findMinDueAt(rule.UpdatedAt)
+		r.nextEnd = rule.findGaplessEnd(r.tenant.ref.ID, r.nextEnd)
 	}
 	if r.state.RuleCreatedAt.Equal(rule.CreatedAt) && !isClockSetBack(r.state.WindowEnd, r.tenant.GetTime()) {
 		r.nextEnd = getLatestTime(r.nextEnd, r.state.WindowEnd)
@@ -343,8 +353,8 @@ func (r *ruleRunner) recordResult(ctx context.Context, w *window, current *resul
 		}
 		if truncatedCount > 0 {
 			s.fireHealthAlert(r.tenant.ref.ID, r.id, causeTruncated, w.end)
-		} else if lateness < maxLateness/2 && !s.isHealthAlertWaiting(input.isSilenced) {
-			s.resolveHealthAlert(w.end)
+		} else if lateness < maxLateness/2 {
+			s.recoveredAt = w.end
 		}
 		return nil
 	})

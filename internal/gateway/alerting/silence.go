@@ -27,7 +27,7 @@ type Silence struct {
 	HashedMatchers map[string]string `json:"hashed_matchers,omitempty"`
 	Salt           string            `json:"salt,omitempty"`
 
-	// isExtended marks one rule's copy of a silence that has ended, while a window that was due before that end is not done.
+	// isExtended marks one rule's copy of a silence that has ended, while a window that ends before it is not done.
 	isExtended bool
 }
 
@@ -88,11 +88,12 @@ func findLabel(labels map[string]string, name string) string {
 	return ""
 }
 
-// covers reports whether s is in force at now, or was during all of i so far. A rule that catches up finds i only after the end of s.
+// covers reports whether s is in force at now and began before the end of i, or was in force during all of i so far.
+// A rule that catches up finds i only after the end of s.
 func (s *Silence) covers(i *instance, now time.Time) bool {
 	switch {
 	case now.Before(s.EndsAt):
-		return !now.Before(s.StartsAt)
+		return !now.Before(s.StartsAt) && (i.isActive() || i.EndsAt.After(s.StartsAt))
 	case i.StartsAt.Before(s.StartsAt) || i.isHealthAlert():
 		return false
 	case i.isActive():
@@ -104,10 +105,10 @@ func (s *Silence) covers(i *instance, now time.Time) bool {
 // listSilencesLocked returns the tenant's silences as they apply to the rule.
 func (r *ruleRunner) listSilencesLocked() []Silence {
 	silences := r.tenant.silences
-	if now := r.tenant.GetTime(); r.rule != nil && slices.ContainsFunc(silences, func(s Silence) bool { return s.EndsAt.After(r.dueAt) && !s.EndsAt.After(now) }) {
+	if now := r.tenant.GetTime(); r.rule != nil && slices.ContainsFunc(silences, func(s Silence) bool { return s.EndsAt.After(r.nextEnd) && !s.EndsAt.After(now) }) {
 		silences = slices.Clone(silences)
 		for index := range silences {
-			silences[index].isExtended = silences[index].EndsAt.After(r.dueAt)
+			silences[index].isExtended = silences[index].EndsAt.After(r.nextEnd)
 		}
 	}
 	return silences

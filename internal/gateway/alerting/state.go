@@ -68,6 +68,11 @@ func (i *instance) isUndelivered() bool {
 	return !i.StartsAt.IsZero() && i.Delivery == deliveredNothing || !i.isActive() && i.Delivery == deliveredFiring
 }
 
+// mayAdoptTables reports whether i may get values from tables. The key that has set a former destination may lack a further table.
+func (i *instance) mayAdoptTables(tables []tenant.Table) bool {
+	return len(i.FormerDestinationIDs) == 0 || !slices.ContainsFunc(tables, func(table tenant.Table) bool { return !slices.Contains(i.Tables, table) })
+}
+
 func (i *instance) eraseEventData() { i.Fingerprint, i.Labels, i.Values = "", nil, nil }
 
 func (i *instance) describe() api.AlertInstance {
@@ -112,6 +117,8 @@ type State struct {
 
 	// droppedCount is the number of instances whose notifications the current change has given up.
 	droppedCount int
+	// recoveredAt is the end of the last window with a complete, current result, or zero if the health alert has had a cause since.
+	recoveredAt time.Time
 }
 
 // decodeState returns the zero state for a nil definition.
@@ -153,7 +160,7 @@ func (s *State) encode() json.RawMessage {
 
 // isStoredAs reports whether the stored form of other can stand for s.
 func (s *State) isStoredAs(other State) bool {
-	other.WindowEnd = s.WindowEnd
+	other.WindowEnd, other.recoveredAt = s.WindowEnd, s.recoveredAt
 	return len(s.Instances)+len(other.Instances) == 0 || reflect.DeepEqual(*s, other)
 }
 
@@ -194,7 +201,7 @@ func (s *State) discardPendingInstances() {
 }
 
 // applyResult makes the transitions for the result of the window that ends at end. It returns the number of rows without an instance.
-// An instance that was read before deletionSnapshot gets the row's values, which shows that its labels still occur.
+// An instance that was read before deletionSnapshot, or from other tables, gets the row's values, which shows that its labels still occur.
 func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletionSnapshot int64) (truncatedCount int) {
 	now := getLatestTime(end, s.ChangedAt.Add(time.Millisecond))
 	if end.Add(rule.Every.Duration() + rule.Delay.Duration()).After(rule.UpdatedAt) { // An earlier window was overdue at the save, and keeps its time.
@@ -210,7 +217,7 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 	for _, i := range s.Instances {
 		switch matched := newRows[i.Fingerprint]; {
 		case !i.isActive() || i.isHealthAlert():
-		case matched != nil && slices.Equal(i.Tables, rule.Tables):
+		case matched != nil && i.mayAdoptTables(rule.Tables):
 			delete(newRows, i.Fingerprint)
 			if i.StartsAt.IsZero() { // The window is earlier if the clock was set back.
 				i.ActiveAt = getEarlierTime(i.ActiveAt, end)
@@ -219,8 +226,8 @@ func (s *State) applyResult(rule *Rule, current *result, end time.Time, deletion
 			if fires {
 				i.StartsAt, s.ChangedAt = now, now
 			}
-			if fires || i.Snapshot < deletionSnapshot {
-				i.Values, i.Snapshot, refreshed[len(instances)] = nil, current.snapshot, matched
+			if fires || i.Snapshot < deletionSnapshot || !slices.Equal(i.Tables, rule.Tables) {
+				i.Values, i.Tables, i.Snapshot, refreshed[len(instances)] = nil, rule.Tables, current.snapshot, matched
 			}
 		case i.StartsAt.IsZero():
 			s.ChangedAt = now

@@ -12,7 +12,6 @@ import (
 type changeInput struct {
 	now              time.Time
 	deletionSnapshot int64
-	isSilenced       func(*instance) bool
 }
 
 // updateState applies change, unless that is nil, to a copy of the state. It stores the copy if it differs, and then makes it current.
@@ -35,9 +34,12 @@ func (r *ruleRunner) updateState(change func(*State, changeInput) error) error {
 		next.exemptOtherTables(deleted, deletionSnapshot)
 	}
 	if change != nil {
-		if err := change(&next, changeInput{now, deletionSnapshot, func(i *instance) bool { return isSilenced(silences, r.id, i, now) }}); err != nil {
+		if err := change(&next, changeInput{now, deletionSnapshot}); err != nil {
 			return err
 		}
+	}
+	if !next.recoveredAt.IsZero() && !next.isHealthAlertWaiting(func(i *instance) bool { return isSilenced(silences, r.id, i, now) }) {
+		next.resolveHealthAlert(next.recoveredAt)
 	}
 	next.omitUndeliverable()
 	next.eraseDeletedData(deletionSnapshot, now, t.erasureTimeout)
@@ -107,7 +109,7 @@ func (r *ruleRunner) applyUnsavedChange(change func(*State)) bool {
 }
 
 func (r *ruleRunner) isLateLocked() bool {
-	return r.rule != nil && !r.nextEnd.IsZero() && r.tenant.GetTime().Sub(r.dueAt) > maxLateness
+	return r.rule != nil && !r.nextEnd.IsZero() && r.tenant.GetTime().Sub(getLatestTime(r.dueAt, r.minDueAt)) > maxLateness
 }
 
 // requestMaintenanceLocked starts maintainState if the state may need a change that cannot wait for the rule's next result.

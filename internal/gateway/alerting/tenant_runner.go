@@ -147,7 +147,7 @@ func (t *tenantRunner) maintainSilences() {
 	silences, deletionSnapshot, isLoaded, progress := t.silences, t.deletionSnapshot, t.hasLoadedRules, now
 	for _, runner := range t.rules {
 		if runner.rule != nil {
-			progress = getEarlierTime(progress, getLatestTime(runner.dueAt, now.Add(-maxSilenceExtension)))
+			progress = getEarlierTime(progress, getLatestTime(runner.nextEnd, now.Add(-maxSilenceExtension)))
 		}
 	}
 	t.mutex.Unlock()

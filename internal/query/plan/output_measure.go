@@ -3,10 +3,10 @@ package plan
 import "slices"
 
 // IsOutputMeasure reports whether p.Outputs[index] depends on an aggregate, a window function or a scalar subquery, other than
-// through a group key. The other outputs identify a row.
+// through a group key that tells groups apart. The other outputs identify a row.
 // REQUIRES: p is stage 0, and was compiled without GroupDistinctRows and PartitionInputs, which add group keys.
 func (p *Plan) IsOutputMeasure(index int) bool {
-	finder := measureFinder{stages: p.Stages, results: map[*Expression]bool{}, usedKeys: map[*Expression]bool{}}
+	finder := newMeasureFinder(p)
 	return finder.isMeasure(p, p.Outputs[index])
 }
 
@@ -17,14 +17,14 @@ func (p *Plan) DescribeUnselectedGroupKey() string {
 	for grouped.Shape == Events && grouped.Limit != 1 && grouped.Input != nil && len(grouped.Input.Stages) == 1 {
 		grouped = p.Stages[grouped.Input.Stages[0]]
 	}
-	finder := measureFinder{stages: p.Stages, results: map[*Expression]bool{}, usedKeys: map[*Expression]bool{}}
+	finder := newMeasureFinder(p)
 	for index, output := range p.Outputs {
 		if !p.IsOutputMeasure(index) {
 			finder.isMeasure(p, output)
 		}
 	}
 	for _, key := range grouped.GroupKeys {
-		if !finder.usedKeys[key] && key.Operation != Constant && grouped.Limit != 1 {
+		if !finder.usedKeys[key] && key.Operation != Constant && grouped.Limit != 1 && !finder.isMeasureKey(grouped, key) {
 			return grouped.describeList(key)
 		}
 	}
@@ -37,6 +37,12 @@ type measureFinder struct {
 	results map[*Expression]bool
 	// usedKeys gets the group keys that the search reaches.
 	usedKeys map[*Expression]bool
+	// identifyingKeys has the group keys of each stage that are not measures.
+	identifyingKeys map[*Plan][]*Expression
+}
+
+func newMeasureFinder(p *Plan) measureFinder {
+	return measureFinder{stages: p.Stages, results: map[*Expression]bool{}, usedKeys: map[*Expression]bool{}, identifyingKeys: map[*Plan][]*Expression{}}
 }
 
 func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
@@ -45,8 +51,9 @@ func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
 	case isKnown:
 	case e.Operation == AggregateResult || e.Operation == WindowCall || e.Operation == Placeholder:
 		result = true
-	case e.Operation == GroupKey: // It tells the groups apart, whatever has computed it.
+	case e.Operation == GroupKey:
 		f.usedKeys[stage.GroupKeys[e.Index]] = true
+		result = f.isMeasureKey(stage, stage.GroupKeys[e.Index])
 	case e.IsCall("in") && e.Arguments[len(e.Arguments)-1].Operation == Placeholder: // The subquery classifies its subject.
 		result = f.isMeasure(stage, e.Arguments[0])
 	case e.Operation == Column:
@@ -56,6 +63,25 @@ func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
 	}
 	f.results[e] = result
 	return result
+}
+
+// isMeasureKey reports whether key is computed like a measure, and the other group keys of stage determine it, as they do a total.
+// Of keys that determine each other, the last one is not a measure.
+func (f measureFinder) isMeasureKey(stage *Plan, key *Expression) bool {
+	if _, isKnown := f.identifyingKeys[stage]; !isKnown {
+		keys, remainingStepCount := stage.GroupKeys, maxDependencyStepCount
+		for _, candidate := range stage.GroupKeys {
+			if !f.isMeasure(stage, candidate) {
+				continue
+			}
+			others := slices.DeleteFunc(slices.Clone(keys), func(other *Expression) bool { return other == candidate })
+			if newDependencyFinder(f.stages, stage, others, &remainingStepCount).isDetermined(stage.Input, candidate) {
+				keys = others
+			}
+		}
+		f.identifyingKeys[stage] = keys
+	}
+	return !slices.Contains(f.identifyingKeys[stage], key)
 }
 
 func (f measureFinder) isColumnMeasure(stage *Plan, input *Input, index int) bool {
