@@ -17,17 +17,22 @@ a date and a time of day in several columns, a zone in its own field, a timestam
 
 ## The rules
 
+The review changes the selector's time only on strong evidence. Otherwise it keeps that time and counts a guess. [The first version applied its guesses](bugs/review-applies-uncertain-readings.md).
+
 - A date, a time of day, a year, AM or PM and a zone combine from any fields. A date at midnight counts as a date, and a time on 1899-12-30 or 1970-01-01 as a time of day.
-  Two values are joined only if the first is a whole date.
-- Fields that date the event must agree within 5 minutes. If a local and an absolute time differ by a zone's offset, that is the zone. Any other difference makes the time a guess.
-- An offset in another field belongs to the timestamp. A zone's name may be the user's, beside a time in UTC, so it is applied and counted as a guess.
+  Two values are joined only if the first is a whole date. Components never replace a whole timestamp, or give a future time. Beside a message they may be a booking,
+  so they date an untimed event only as a logger writes them: with seconds, and before the message.
+- Fields that date the event must agree within 5 minutes. If a local and an absolute time differ by the offset of a real zone, to the second, that is the zone. Any other difference makes the time a guess.
+- An offset in another field belongs to the timestamp. A zone's name may be the user's, beside a time in UTC, so it is counted as a guess, and applied only if no message precedes it.
 - A number that may be a duration, and a creation time beside a message, [cannot be decided](bugs/event-time-misread.md). They keep their reading, and count as guesses.
-- A line takes a timestamp after up to three words with a level, or one that continues a log whose timestamps follow words. A preposition before it forbids that.
-  Taking any timestamp would move live events that mention an old date out of their retention. A line with any other time of day inherits its time as a guess.
+- A line takes a timestamp after words on two of three signs: a level with at most one plain word (or a level as in the last header), the word count of the last header, and a time that follows the last one.
+  A preposition before it forbids that. A line with any other time of day inherits its time as a guess.
+- The first entry of a request has no last header, so the first sign alone gives a guess, which the next entry with a level does not inherit. `INFO restoring <time> from s3` is thus misdated, and counted.
+  It has the form of `INFO root <time> started`, and refusing both would leave every line of such a log untimed.
 
 ## Upgrade
 
-Event keys contain the time, and a request has an ID only if a time has a fraction. So the review starts at cluster version 4, and a fraction in the old reading still identifies the request.
+Event keys contain the time, and a request has an ID only if a time has a fraction. So the review starts at cluster version 4, and [only a fraction in the old reading](bugs/reviewed-time-identifies-request.md) identifies the request.
 Keeping the old time in the keys forever was rejected: two rows with one ID and one date would stay equal, and one would be dropped.
 
 The first version assumed that an equal request ID suffices. A tester showed that files keep the ID under the time of the first event, so a late retry across the raise was stored twice.
@@ -51,6 +56,7 @@ Any switch has such an instant, unless an event claims two keys, which the claim
 
 ## Wrong guesses
 
+- Counting a guess seemed to make any reading safe to apply. Agents do not read the count, so a process ID that became a year hid all lines of its process.
 - Lists of field names were too narrow: of 72 further model-written inputs, about 20 were still silently wrong. A name that only contains `time` or `timezone` now makes the time a guess, if its value would change it.
 - Midnight was first a date under any name. That moved `"timestamp":"2026-12-10T00:00:00Z"` beside a local `"hour":9`.
 - Counting runes to skip ASCII lines, and searching each line for its own timestamp, raised an access log from 245 to 385 ns a line.

@@ -25,8 +25,11 @@ type LineClock struct {
 	IsGuessed bool
 	// Unreviewed is that of the last line that had a usable timestamp before its review.
 	Unreviewed UnreviewedTime
-	// followsWords reports that the last timestamp was not the start of its line.
-	followsWords bool
+	// lastHeader starts with the lastHeaderLength first bytes of the last line with a timestamp.
+	lastHeader       [128]byte
+	lastHeaderLength int
+	// isUnconfirmed marks a timestamp after words that no earlier line shows to be a header.
+	isUnconfirmed bool
 	// followsHeader is set from a line with a timestamp and no indentation to the next such line without a timestamp.
 	followsHeader bool
 	// linePrefix is the word before a colon that starts the last line with a timestamp. followsGrepMatch reports that the timestamp

@@ -5,16 +5,13 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // This file checks the result of findTimestamp against the rest of the line, as review.go does for fields.
 
-const (
-	// maxWordsBeforeTimestamp fits a level, a logger and a thread.
-	maxWordsBeforeTimestamp = 3
-	// maxLineGap is how far apart the times of consecutive lines usually are at most.
-	maxLineGap = 24 * time.Hour
-)
+// maxLineGap is how far apart the times of consecutive lines usually are at most.
+const maxLineGap = 24 * time.Hour
 
 // unknownZonePattern matches a zone that the grammar does not read: a full name, or an abbreviation that may be a word or is in lower case.
 var unknownZonePattern = regexp.MustCompile(`^\(?([A-Z][a-z.]+ ){1,3}(Standard|Daylight|Summer) Time\b|^\(?(MES?Z|H[NA]EC|` +
@@ -44,11 +41,11 @@ func (c *LineClock) reviewLine(parser *Parser, line []byte, parts *timeParts, ha
 		}
 	}
 	if hasTimestamp {
-		c.IsGuessed = false
+		c.IsGuessed, c.isUnconfirmed = false, false
 	} else if IsIndented(line) || !c.findLateTimestamp(parser, line, parts) {
 		return false
 	}
-	c.followsWords = !bytes.HasPrefix(bytes.TrimPrefix(line, []byte("[")), parts.text)
+	c.lastHeaderLength = copy(c.lastHeader[:], line)
 	if !c.HasTime || parts.unixNanos != 0 || parts.hasYear && parts.hasZone() {
 		return true
 	}
@@ -60,9 +57,43 @@ func (c *LineClock) reviewLine(parser *Parser, line []byte, parts *timeParts, ha
 	return true
 }
 
-// findLateTimestamp looks for a timestamp after words that findTimestamp takes for a message. It accepts one that no label precedes,
-// if it is within a short header with a level, or continues a log whose timestamps follow words. Any other time of day in the line
-// makes the time that it inherits a guess.
+// timestampPrefix describes the words before the first timestamp of a line.
+type timestampPrefix struct {
+	// plainWordCount of the words have only letters and a space after them, as in a sentence. A level is not among them.
+	wordCount, plainWordCount int
+	hasLevel, isLabelled      bool
+}
+
+// scanPrefix reads line up to the first timestamp that starts before endOffset. rest follows that timestamp.
+func scanPrefix(line []byte, endOffset int, parts *timeParts) (prefix timestampPrefix, rest []byte, isFound bool) {
+	for offset := 0; offset < endOffset; offset++ {
+		if isSeparator[line[offset]] {
+			prefix.isLabelled = prefix.isLabelled || line[offset] == '=' || line[offset] == '"'
+			continue
+		}
+		if rest, isFound = matchTimestamp(line[offset:], parts); isFound && parts.hasSeconds && !parts.mayBeID {
+			return prefix, rest, true
+		}
+		start := offset
+		for offset+1 < len(line) && !isSeparator[line[offset+1]] {
+			offset++
+		}
+		word, after := line[start:offset+1], line[offset+1:]
+		if isHeaderKeyword(word) && (word[len(word)-1] <= 'Z' || start > 0 && line[start-1] == '[') {
+			prefix.hasLevel = true
+		} else if isLetter(word[0]) && !bytes.ContainsFunc(word[1:], isNotLowerCase) && bytes.HasPrefix(after, []byte(" ")) {
+			prefix.plainWordCount++
+		}
+		prefix.wordCount++
+		prefix.isLabelled = labelWords[string(bytes.ToLower(word))] || !prefix.hasLevel && bytes.HasPrefix(after, []byte(": "))
+	}
+	return prefix, nil, false
+}
+
+func isNotLowerCase(character rune) bool { return !unicode.IsLower(character) }
+
+// findLateTimestamp looks for a timestamp after words that findTimestamp takes for a message. Any time of day in the line that
+// acceptLateTimestamp rejects makes the time that the line inherits a guess.
 func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timeParts) bool {
 	header := line[:min(len(line), maxHeaderBytes)]
 	clockOffset := findTimeOfDay(header)
@@ -70,36 +101,42 @@ func (c *LineClock) findLateTimestamp(parser *Parser, line []byte, parts *timePa
 	if !hasTimeOfDay { // Other separators need a year.
 		clockOffset = findYearStart(header) + 1
 	}
-	hasLevel, isLabelled := false, false
-	for offset, wordCount := 0, 0; offset < clockOffset; offset++ {
-		if isSeparator[line[offset]] {
-			isLabelled = isLabelled || line[offset] == '=' || line[offset] == '"'
-			continue
-		}
-		if rest, isFound := matchTimestamp(line[offset:], parts); isFound && parts.hasSeconds && !parts.mayBeID {
-			unixNanos, ok := parser.resolveParts(parts)
-			gap := time.Unix(0, unixNanos).Sub(time.Unix(0, c.UnixNanos)).Abs()
-			isInSequence := c.HasTime && c.followsWords && gap <= maxLineGap
-			if ok && !isLabelled && !parser.isFuture(unixNanos) && len(bytes.Trim(rest, " .)]")) > 0 && (hasLevel && wordCount <= maxWordsBeforeTimestamp || isInSequence) {
-				c.UnixNanos, c.HasTime, c.IsGuessed, c.followsHeader = unixNanos, true, !isInSequence, true
-				return true
-			} else if ok && gap <= time.Second {
-				return false
-			}
-			hasTimeOfDay = true
-			break
-		}
-		start := offset
-		for offset+1 < len(line) && !isSeparator[line[offset+1]] {
-			offset++
-		}
-		word := line[start : offset+1]
-		isLevel := isHeaderKeyword(word) && (word[len(word)-1] <= 'Z' || start > 0 && line[start-1] == '[')
-		hasLevel, wordCount = hasLevel || isLevel, wordCount+1
-		isLabelled = labelWords[string(bytes.ToLower(word))] || !hasLevel && bytes.HasPrefix(line[offset+1:], []byte(": "))
+	if c.isUnconfirmed { // The level of this line must be found too.
+		clockOffset = max(clockOffset, 1)
 	}
-	c.IsGuessed = c.IsGuessed || hasTimeOfDay && c.HasTime
+	prefix, rest, isFound := scanPrefix(line, clockOffset, parts)
+	if isFound {
+		unixNanos, ok := parser.resolveParts(parts)
+		if ok && !prefix.isLabelled && !parser.isFuture(unixNanos) && len(bytes.Trim(rest, " .)]")) > 0 && c.acceptLateTimestamp(prefix, unixNanos) {
+			return true
+		} else if ok && time.Unix(0, unixNanos).Sub(time.Unix(0, c.UnixNanos)).Abs() <= time.Second {
+			return false
+		}
+	}
+	if c.isUnconfirmed && prefix.hasLevel { // The entries of this log have no timestamps.
+		c.HasTime, c.isUnconfirmed = false, false
+	}
+	c.IsGuessed = c.HasTime && (c.IsGuessed || hasTimeOfDay || isFound)
 	return false
+}
+
+// acceptLateTimestamp sets the clock to the timestamp after prefix, if two of three signs show that it is in a header: prefix looks
+// like one, it has as many words as the last one, and the time follows the last time. Without a last time, the first sign gives a guess.
+func (c *LineClock) acceptLateTimestamp(prefix timestampPrefix, unixNanos int64) bool {
+	isHeader := prefix.hasLevel && prefix.plainWordCount <= 1
+	isAccepted := isHeader
+	if c.HasTime {
+		last, _, hasLast := scanPrefix(c.lastHeader[:c.lastHeaderLength], c.lastHeaderLength, new(timeParts))
+		gap := time.Unix(0, unixNanos).Sub(time.Unix(0, c.UnixNanos))
+		hasEqualLength, isInOrder := hasLast && prefix.wordCount == last.wordCount, gap >= -maxDisagreement && gap <= maxLineGap
+		isHeader = isHeader || hasLast && prefix.hasLevel && last.hasLevel
+		isAccepted = isHeader && (hasEqualLength || isInOrder) || hasEqualLength && isInOrder
+	}
+	if isAccepted {
+		c.isUnconfirmed = !c.HasTime
+		c.UnixNanos, c.HasTime, c.IsGuessed, c.followsHeader = unixNanos, true, c.isUnconfirmed, true
+	}
+	return isAccepted
 }
 
 // findTimeOfDay returns the offset of the first digit that a colon, two digits, a colon and a digit follow, or -1.
@@ -138,7 +175,9 @@ func (c *LineClock) completeTimestamp(parser *Parser, parts *timeParts, before, 
 	}
 	if !parts.hasYear && (len(before) >= len("2006") || len(next) > 0 && isDigit(next[0])) {
 		year, isCertain := findYear(parts, before, next, parser.ReceiptTime.Year())
-		if parts.year, parts.hasYear = year, year > 0; year > 0 && !isCertain && year != time.Unix(0, c.UnixNanos).UTC().Year() {
+		if isCertain {
+			parts.year, parts.hasYear = year, true
+		} else if year > 0 && parts.hasMonthName && year != time.Unix(0, c.UnixNanos).UTC().Year() { // klog and logcat have a process ID there.
 			c.IsGuessed = true
 		}
 	}
@@ -172,14 +211,14 @@ func (c *LineClock) completeTimestamp(parser *Parser, parts *timeParts, before, 
 		}
 	}
 	if zoneText != nil {
-		c.UnixNanos, c.HasTime, isGuessed = parser.resolveWithZoneField(*parts, zoneText, mayBeOther)
+		c.UnixNanos, c.HasTime, isGuessed = parser.resolveWithZoneField(*parts, zoneText, zoneSource{mayBeOther: mayBeOther})
 	} else if parser.hasDefaultZone() && mayBeUnknownZone(next) {
 		isGuessed = unknownZonePattern.Match(next[:min(len(next), maxTimestampBytes)])
 	}
 	c.IsGuessed = c.IsGuessed || isGuessed
 }
 
-// findZoneValue returns the value of the first key in text that names a zone, or nil.
+// findZoneValue returns the value of the first key in text that names a zone, or nil. A quoted value has no keys.
 func findZoneValue(text []byte) []byte {
 	for start, end := 0, 0; end < len(text); end++ {
 		if !isSeparator[text[end]] {
@@ -192,10 +231,23 @@ func findZoneValue(text []byte) []byte {
 				}
 				return value
 			}
+			if offset := len(text) - len(value); text[offset-1] == '"' && text[offset-2] != '"' { // cutAssignment skips both quotes of an empty value.
+				end = offset + findClosingQuote(value)
+			}
 		}
 		start = end + 1
 	}
 	return nil
+}
+
+// findClosingQuote returns the offset of the first quote in text that is not escaped, or one that is at least len(text).
+func findClosingQuote(text []byte) (offset int) {
+	for ; offset < len(text) && text[offset] != '"'; offset++ {
+		if text[offset] == '\\' {
+			offset++
+		}
+	}
+	return offset
 }
 
 // mayBeUnknownZone is a fast test that an offset, an abbreviation and every match of unknownZonePattern pass.

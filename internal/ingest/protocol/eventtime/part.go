@@ -170,17 +170,26 @@ func (p *Parser) applyZone(parts *timeParts, text []byte) bool {
 	return true
 }
 
+// zoneSource describes where an event has a zone, apart from its timestamp.
+type zoneSource struct {
+	// mayBeOther marks a field or position that more often has something else.
+	mayBeOther     bool
+	followsMessage bool
+}
+
 // resolveWithZoneField resolves parts, which have no zone, with the one in another field of their event. An offset belongs to a
-// timestamp. A name may also be that of a user's zone beside a time in UTC, so a time that it changes is a guess.
-func (p *Parser) resolveWithZoneField(parts timeParts, zoneText []byte, mayBeOther bool) (unixNanos int64, hasTime, isGuessed bool) {
+// timestamp. A name may also be that of a user's zone beside a time in UTC, so a time that it would change is a guess.
+func (p *Parser) resolveWithZoneField(parts timeParts, zoneText []byte, source zoneSource) (unixNanos int64, hasTime, isGuessed bool) {
 	unixNanos, hasTime = p.resolveParts(&parts)
-	mayBeAmount := mayBeOther && len(zoneText) > 1 && zoneText[1]-'1' < 9 && bytes.IndexByte(zoneText, ':') < 0 // -1000, unlike -0800 and -10:00
-	if mayBeAmount || !p.applyZone(&parts, zoneText) {
-		return unixNanos, hasTime, !mayBeOther && p.hasDefaultZone()
+	// -12 and -1000, unlike -0800 and -10:00
+	mayBeAmount := (source.mayBeOther || len(zoneText) <= len("-12") && bytes.HasPrefix(zoneText, []byte("-"))) &&
+		len(zoneText) > 1 && zoneText[1]-'1' < 9 && bytes.IndexByte(zoneText, ':') < 0
+	if mayBeAmount || !p.applyZone(&parts, zoneText) || parts.hasOffset && !isOffsetInUse(time.Duration(parts.offsetSeconds)*time.Second) {
+		return unixNanos, hasTime, !source.mayBeOther && p.hasDefaultZone()
 	}
 	zonedNanos, _ := p.resolveParts(&parts)
-	if !parts.hasOffset && !p.hasDefaultZone() {
-		return unixNanos, hasTime, zonedNanos != unixNanos // The sender's time_zone is the better evidence.
+	if !parts.hasOffset && !p.hasDefaultZone() || source.followsMessage && (source.mayBeOther || !parts.hasOffset) {
+		return unixNanos, hasTime, zonedNanos != unixNanos
 	}
 	return zonedNanos, hasTime, !parts.hasOffset && zonedNanos != unixNanos
 }

@@ -23,7 +23,8 @@ type reading struct {
 }
 
 // reviewSelection checks the choice of selectByPrecedence against the other fields of the event. It completes the time from
-// those that hold its components, and marks it as guessed if one that dates the event too disagrees.
+// those that hold its components, and marks it as guessed if one that dates the event too disagrees. A field that may as well
+// describe something else changes no time: it only makes it a guess.
 func (s *Selector) reviewSelection(candidates []candidate, selected Selection) Selection {
 	r := reading{Selection: selected}
 	if s.normalizeCandidates(candidates) {
@@ -82,7 +83,7 @@ func (c *candidate) datesEvent() bool {
 	return !c.field.isPart && c.field.companions == nil && c.field.words.class <= classOccurrence
 }
 
-// assembleTime joins a date and a time of day from different fields, unless one field that dates the event has both.
+// assembleTime joins a date and a time of day from different fields, unless one field has both.
 func (s *Selector) assembleTime(candidates []candidate, r *reading) {
 	var date timeParts
 	dateIndex, hasDate, mayBeInstant := -1, false, false
@@ -121,10 +122,25 @@ func (s *Selector) assembleTime(candidates []candidate, r *reading) {
 	if timeOfDay.hasZone() && (!timeOfDay.hasPlaceholderDate() || timeOfDay.offsetSeconds != 0) {
 		date.offsetSeconds, date.hasOffset, date.zoneName = timeOfDay.offsetSeconds, timeOfDay.hasOffset, timeOfDay.zoneName
 	}
-	*r = reading{Selection: Selection{index: dateIndex, IsGuessed: isGuessed || mayBeInstant}, parts: date, hasParts: true, isUTC: timeIndex >= 0 && candidates[timeIndex].field.words.isUTC}
-	if r.UnixNanos, r.HasTime = s.resolveParts(&date); dateIndex >= 0 && !candidates[dateIndex].datesEvent() {
-		r.HasTime, r.MayRecur = r.HasTime && !s.isFuture(r.UnixNanos), true
+	unixNanos, isTime := s.resolveParts(&date)
+	switch hasWholeTime := r.HasTime && dateIndex != r.index && r.UnixNanos >= minNumberNanos; {
+	case hasWholeTime: // Partition columns have its hour.
+		difference := time.Unix(0, r.UnixNanos).Sub(time.Unix(0, unixNanos))
+		isInHour := !timeOfDay.hasSeconds && difference >= 0 && difference < time.Hour
+		r.IsGuessed = !isTime || !isInHour && difference.Abs() > maxDisagreement
+	case !isTime || s.isFuture(unixNanos) || !r.HasTime && s.mayDateSubject(&timeOfDay):
+		r.IsGuessed = true
+	default:
+		*r = reading{parts: date, hasParts: true, isUTC: timeIndex >= 0 && candidates[timeIndex].field.words.isUTC}
+		r.UnixNanos, r.HasTime, r.index, r.IsGuessed = unixNanos, true, dateIndex, isGuessed || mayBeInstant
+		r.MayRecur = dateIndex >= 0 && !candidates[dateIndex].datesEvent()
 	}
+}
+
+// mayDateSubject reports whether timeOfDay and its date may be those of a booking or a schedule that the event's message is about.
+// A logger writes seconds, and writes the components of its time before the message.
+func (s *Selector) mayDateSubject(timeOfDay *timeParts) bool {
+	return !timeOfDay.hasSeconds && s.hasMessage(classSubject) || s.hasPartAfterMessage(partDay) || s.hasPartAfterMessage(partHour)
 }
 
 // readDate reads a date without a time of day. Spreadsheets, databases and data frames write it as its midnight.
@@ -163,7 +179,8 @@ func (s *Selector) findDate(candidates []candidate, allowsAnyClass bool) (date t
 	}
 	month, day := max(parseNumber(monthText, 1, 12), nameNumbers[string(bytes.ToLower(bytes.TrimSuffix(monthText, []byte("."))))]), parseNumber(dayText, 1, 31)
 	if month > 0 && day > 0 {
-		return timeParts{month: month, day: day}, -1, true
+		year := parseNumber(s.partTexts[partYear], 1970, 2099)
+		return timeParts{year: max(year, 0), month: month, day: day, hasYear: year > 0}, -1, true
 	}
 	return date, dateIndex, ok
 }
@@ -184,7 +201,7 @@ func (s *Selector) findTimeOfDay(candidates []candidate, dateIndex int) (timeOfD
 		}
 	}
 	hour, minute, second := parseNumber(s.partTexts[partHour], 0, 23), parseNumber(s.partTexts[partMinute], 0, 59), parseNumber(s.partTexts[partSecond], 0, 60)
-	return timeParts{secondOfDay: hour*secondsPerHour + max(minute, 0)*60 + max(second, 0)}, -1, hour >= 0
+	return timeParts{secondOfDay: hour*secondsPerHour + max(minute, 0)*60 + max(second, 0), hasSeconds: second >= 0}, -1, hour >= 0
 }
 
 func (s *Selector) findOtherTimeOfDay(candidates []candidate) (timeOfDay timeParts, ok bool) {
@@ -209,10 +226,14 @@ func (s *Selector) applyParts(candidates []candidate, r *reading) {
 		return
 	}
 	completed := r.parts
-	if year := parseNumber(s.partTexts[partYear], 1970, 2099); !completed.hasYear && year > 0 {
-		completed.year, completed.hasYear = year, true
-	} else if !completed.hasYear && s.partTexts[partYear] != nil {
-		r.IsGuessed = true
+	if yearText := s.partTexts[partYear]; !completed.hasYear && yearText != nil {
+		dated := completed
+		dated.year, dated.hasYear = parseNumber(yearText, 1970, 2099), true
+		if datedNanos, isTime := s.resolveParts(&dated); dated.year > 0 && isTime && !s.isFuture(datedNanos) && !s.hasPartAfterMessage(partYear) {
+			completed = dated
+		} else if dated.year != time.Unix(0, r.UnixNanos).UTC().Year() {
+			r.IsGuessed = true
+		}
 	}
 	completed.applyMeridiem(s.partTexts[partMeridiem])
 	switch zoneText := s.getZoneText(); {
@@ -221,12 +242,14 @@ func (s *Selector) applyParts(candidates []candidate, r *reading) {
 		completed.hasOffset = true
 	case zoneText != nil:
 		var isGuessed bool
-		r.UnixNanos, r.HasTime, isGuessed = s.resolveWithZoneField(completed, zoneText, s.partTexts[partZone] == nil)
+		source := zoneSource{mayBeOther: s.partTexts[partZone] == nil}
+		source.followsMessage = s.hasPartAfterMessage(partZone) || source.mayBeOther && s.hasPartAfterMessage(partPossibleZone)
+		r.UnixNanos, r.HasTime, isGuessed = s.resolveWithZoneField(completed, zoneText, source)
 		r.IsGuessed, r.hasZoneField = r.IsGuessed || isGuessed, true
 		return
 	case s.partTexts[partOtherZone] != nil && s.hasDefaultZone():
 		localNanos, _ := s.resolveParts(&completed)
-		zonedNanos, _, isUnknown := s.resolveWithZoneField(completed, s.partTexts[partOtherZone], false)
+		zonedNanos, _, isUnknown := s.resolveWithZoneField(completed, s.partTexts[partOtherZone], zoneSource{})
 		r.IsGuessed = r.IsGuessed || isUnknown || zonedNanos != localNanos
 	}
 	if completed.hasYear != r.parts.hasYear || completed.secondOfDay != r.parts.secondOfDay || completed.hasOffset != r.parts.hasOffset {
@@ -238,7 +261,16 @@ func (s *Selector) applyParts(candidates []candidate, r *reading) {
 // isZoneDifference reports whether difference is the offset of a zone, to within tolerance.
 func isZoneDifference(difference, tolerance time.Duration) bool {
 	offset := difference.Round(zoneStep)
-	return offset != 0 && offset.Abs() <= maxZoneOffset && (difference-offset).Abs() <= tolerance
+	return offset != 0 && (isOffsetInUse(offset) || isOffsetInUse(-offset)) && (difference-offset).Abs() <= tolerance
+}
+
+// isOffsetInUse reports whether some zone is offset east of UTC. Any other offset is more probably a duration.
+func isOffsetInUse(offset time.Duration) bool {
+	switch offset.Hours() {
+	case -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75:
+		return true
+	}
+	return offset%time.Hour == 0 && offset.Abs() <= maxZoneOffset
 }
 
 // readOtherTime returns the time of a candidate that was not selected, unless it is a number that is more probably a duration.
@@ -304,7 +336,7 @@ func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
 		case isOtherDate && difference.Abs() < 24*time.Hour+maxZoneOffset && difference < maxZoneOffset:
 		case isDate && difference > -maxZoneOffset && difference < 24*time.Hour+maxZoneOffset:
 			r.UnixNanos, r.index, source = otherNanos, index, other
-		case isLocal && !other.isLocal() && isZoneDifference(difference, time.Minute):
+		case isLocal && s.Zone == nil && !other.isLocal() && isZoneDifference(difference, time.Second):
 			r.UnixNanos, isConfirmed = r.UnixNanos+int64(difference.Round(zoneStep)), true
 		case (!isLocal || r.hasZoneField) && other.isLocal() && isZoneDifference(difference, time.Minute):
 		default:

@@ -29,6 +29,8 @@ type Selector struct {
 	// partTexts has the first value of each kind of component, if hasParts.
 	partTexts [partKindLimit][]byte
 	hasParts  bool
+	// partFollowsMessage marks the values in partTexts that may describe the subject of a message.
+	partFollowsMessage [partKindLimit]bool
 	// texts backs partTexts and candidate.value.
 	texts []byte
 }
@@ -85,7 +87,12 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 func (s *Selector) AddPart(field *Field, text []byte) {
 	if s.partTexts[field.part] == nil && len(text) > 0 && (field.part != partOtherTimeOfDay || bytes.IndexByte(text[:min(len(text), len("15:"))], ':') > 0) {
 		s.partTexts[field.part], s.hasParts = s.copyText(text), true
+		s.partFollowsMessage[field.part] = field.part != partOtherTimeOfDay && s.hasMessage(classCreation)
 	}
+}
+
+func (s *Selector) hasPartAfterMessage(kind partKind) bool {
+	return s.partTexts[kind] != nil && s.partFollowsMessage[kind]
 }
 
 func (s *Selector) copyText(text []byte) []byte {

@@ -53,7 +53,7 @@ var reviewedTimes = map[string][]string{
 		`{"date":"2026-12-10T00:00:00.000Z","time":"09:15:20"}`, `{"date":"2026-12-10T00:00:00Z","time":"1970-01-01T09:15:20Z"}`,
 		`{"date":1796860800000,"time":"09:15:20"}`, `{"event_date":"2026-12-10 00:00:00","event_time":"09:15:20"}`, `{"log_date":"Dec","day":10,"log_time":"09:15:20"}`,
 		`{"order_date":"2026-12-10 00:00:00","id":1,"order_time":"09:15:20"}`, `{"date":"2026-12-10 00:00:00","event_time":"2026-12-10 09:15:20"}`,
-		`{"timestamp":"2026-12-10 09:15:20","date":"2026-12-10 00:00:00"}`, `{"received_at":"2026-12-11T00:00:01Z","month":"Dec","day":10,"time":"09:15:20"}`,
+		`{"timestamp":"2026-12-10 09:15:20","date":"2026-12-10 00:00:00"}`,
 		// Zones that change nothing
 		`{"ts":"2026-12-10T09:15:20Z","tz":"-0800"}`, `{"ts":1796894120,"timezone":"Asia/Tokyo"}`, `{"ts":"2026-12-10 09:15:20","zone":"us-east-1a","offset":120}`,
 		`{"ts":"2026-12-10 09:15:20","tz":"UTC"}`, `{"timestamp_utc":"2026-12-10 09:15:20","timezone":"Asia/Tokyo"}`,
@@ -102,11 +102,11 @@ var reviewedTimes = map[string][]string{
 	"2005-11-09 12:01:01": {
 		"- 1131566461 2005.11.09 dn228 Nov 9 12:01:01 dn228/dn228 crond: closed", "csv:Year,Month,Day,Time\n2005,Nov,9,12:01:01", `{"year":2005,"time":"Nov  9 12:01:01"}`,
 	},
-	"2005-11-09 12:01:01" + guessed: {"2005: Nov  9 12:01:01 host up", "[2005] Nov  9 12:01:01 host up", "2005 host1 Nov  9 12:01:01 up", "Nov  9 12:01:01 2005 host up"},
+	"2026-11-09 12:01:01" + guessed: {"2005: Nov  9 12:01:01 host up", "[2005] Nov  9 12:01:01 host up", "2005 host1 Nov  9 12:01:01 up", "Nov  9 12:01:01 2005 host up"},
 	"2023-11-14 22:13:20" + guessed: {`{"time":1700000000}`},
 	"1899-12-30 09:15:20" + guessed: {`{"time":"1899-12-30 09:15:20"}`},
 	untimed: {
-		"csv:Date,Time,Host\nDec,07:07:38,a", `{"date":"01/02/2026","time":"09:15:20","received_at":"2026-12-10T00:00:01Z"}`, `{"year":2026,"month":12,"day":10}`,
+		"csv:Date,Time,Host\nDec,07:07:38,a", `{"date":"01/02/2026","time":"09:15:20"}`, `{"year":2026,"month":12,"day":10}`,
 		`{"month":2,"day":30,"hour":1}`, `{"tz":"-0800"}`, "ERROR certificate of cart shop 2020-01-01 00:00:00 is old", "ERROR root 2030-01-01 00:00:00 is ahead",
 	},
 }
