@@ -43,6 +43,8 @@ type dialect struct {
 	// columnNames takes the place of a missing header. An empty name stands for column_N.
 	columnNames   []string
 	serialColumns serialColumns
+	// isEvident reports that the sample is more than lines of equal width, as those before a table may be too.
+	isEvident bool
 }
 
 // ErrPaused is an error that the input of NewReader may return while it waits for a producer. A later read continues the input.
@@ -56,7 +58,7 @@ func peekSample(input *bufio.Reader, options Options) (sample []byte, err error)
 		case errors.Is(err, io.EOF):
 			return sample, nil
 		case err != nil:
-			if lines := sample[:bytes.LastIndexByte(sample, '\n')+1]; isTable(lines, options) {
+			if lines := sample[:bytes.LastIndexByte(sample, '\n')+1]; isTable(lines, options, errors.Is(err, ErrPaused)) {
 				return lines, nil
 			} else if !errors.Is(err, ErrPaused) {
 				return nil, err
@@ -68,9 +70,12 @@ func peekSample(input *bufio.Reader, options Options) (sample []byte, err error)
 	return sample, nil
 }
 
-// isTable reports whether lines have a row, and suffice to read all of their rows.
-func isTable(lines []byte, options Options) (hasRow bool) {
+// isTable reports whether lines have a row, and suffice to read all of their rows. If mayContinue, they must not be a preamble.
+func isTable(lines []byte, options Options, mayContinue bool) (hasRow bool) {
 	rows, err := NewReader(bufio.NewReaderSize(bytes.NewReader(lines), SampleBytes), options)
+	if err == nil && mayContinue && !rows.dialect.isEvident {
+		return false
+	}
 	for err == nil {
 		var row Row
 		row, err = rows.ReadRow()
@@ -117,7 +122,7 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 		}
 	}
 	if best.columnNames = nameHeaderlessColumns(bestRecords, timeFieldName); best.columnNames != nil {
-		best.serialColumns = noSerialColumns
+		best.serialColumns, best.isEvident = noSerialColumns, true
 		return best, nil
 	}
 	if len(bestRecords) == 0 {
@@ -144,6 +149,9 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 		return len(row.cells) != len(header.cells) || row.isUnterminated && len(sample) == SampleBytes
 	})
 	best.headerLine, best.serialColumns = header.line, findSerialColumns(header.cells, rows, timeFieldName)
+	// A title has a label and a value, and a blank line often follows it.
+	best.isEvident = len(rows) > 0 && !bytes.HasSuffix(sample, []byte("\n\n")) && !bytes.HasSuffix(sample, []byte("\n\r\n")) &&
+		(hasHeaderEvidence(append([]csvRecord{header}, rows...), timeFieldName) || len(header.cells) > 2 && !slices.ContainsFunc(header.cells, isNotName))
 	return best, nil
 }
 
@@ -250,10 +258,11 @@ func isHeader(cells []string) bool { return !slices.ContainsFunc(cells, dataCell
 // columnNamePattern matches a name of up to four words.
 var columnNamePattern = regexp.MustCompile(`^([\pL_@][\pL\d_@./()-]*( [\pL\d_/()-]+){0,3})?\s*$`)
 
+func isNotName(cell string) bool { return !columnNamePattern.MatchString(cell) }
+
 // IsEventHeader reports whether line is the header of a table with a time column, which no line of a text log is.
 func IsEventHeader(line []byte) bool {
 	isTimeName := func(name string) bool { return eventtime.LookupField([]byte(name)) != nil }
-	isNotName := func(name string) bool { return !columnNamePattern.MatchString(name) }
 	return slices.ContainsFunc([]byte(separators), func(separator byte) bool {
 		records := dialect{separator: separator, lineEnd: '\n'}.parseSample(line)
 		return len(records) > 0 && len(records[0].cells) > 1 &&

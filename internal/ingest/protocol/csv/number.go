@@ -103,8 +103,8 @@ func (f *numberFormat) convertNumber(column int, cell string) (number, notice st
 	return "", noticeTextNumber, nil
 }
 
-// convertID returns cell if it is the only spelling of its number, and otherwise "". So distinct IDs, such as 1.1 and 1.10, stay
-// distinct, and no other row decides the type of one. REQUIRES: mayBeNumber.
+// convertID returns cell if it is the shortest spelling of its number, or an integer as a data frame writes it (7.0), and otherwise "".
+// So distinct IDs, such as 1.1 and 1.10, stay distinct, and no other row decides the type of one. REQUIRES: mayBeNumber.
 func (f *numberFormat) convertID(cell string) (number string) {
 	if integer, err := strconv.ParseInt(cell, 10, 64); err == nil {
 		number = strconv.FormatInt(integer, 10)
@@ -112,8 +112,8 @@ func (f *numberFormat) convertID(cell string) (number string) {
 		(!hasTwoReadings(cell) || f.declared == hasDecimalPoint || f.declared == 0 && !f.expectsCommas) {
 		number = strconv.FormatFloat(value, 'f', -1, 64)
 	}
-	if number != cell {
+	if number == "" || number != cell && number+".0" != cell {
 		return ""
 	}
-	return number
+	return cell
 }
