@@ -54,6 +54,9 @@ Any switch has such an instant, unless an event claims two keys, which the claim
 | `DecodeText/access-log` | 245, 243, 240, 238, 234 | 272, 275, 262, 264, 265 |
 | `DecodeText/no-timestamp` | 475, 469, 455, 456, 452 | 494, 502, 484, 493, 478 |
 
+Requiring strong evidence changed nothing that a busy machine could show. The lowest of three alternating runs, in the order of the table, were 367, 382, 267, 309 and 481 before it,
+and 351, 337, 222, 306 and 486 after it. Single runs took up to twice as long.
+
 ## Wrong guesses
 
 - Counting a guess seemed to make any reading safe to apply. Agents do not read the count, so a process ID that became a year hid all lines of its process.

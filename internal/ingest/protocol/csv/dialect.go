@@ -73,7 +73,7 @@ func peekSample(input *bufio.Reader, options Options) (sample []byte, err error)
 // isTable reports whether lines have a row, and suffice to read all of their rows. If mayContinue, they must not be a preamble.
 func isTable(lines []byte, options Options, mayContinue bool) (hasRow bool) {
 	rows, err := NewReader(bufio.NewReaderSize(bytes.NewReader(lines), SampleBytes), options)
-	if err == nil && mayContinue && !rows.dialect.isEvident {
+	if err == nil && mayContinue && !rows.isEvident {
 		return false
 	}
 	for err == nil {
