@@ -41,7 +41,7 @@ func (i *instance) getObligation(now time.Time) obligation {
 		return deliveryObligation
 	case len(i.FormerDestinationIDs) > 0:
 		return formerObligation
-	case i.isResolutionRepeated(now):
+	case i.isResolutionRepeated(now) || i.isFormerResolutionRepeated(now):
 		return repetitionObligation
 	}
 	return noObligation

@@ -92,6 +92,9 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 		"SELECT count(*) AS n FROM logs GROUP BY service ORDER BY n DESC LIMIT 1",
 		"SELECT max(n) AS n FROM (SELECT count(*) AS n FROM logs GROUP BY service)",
 		"SELECT service FROM logs GROUP BY service, host",
+		"SELECT count(*) AS n FROM logs WHERE _time > now() - INTERVAL 1 MINUTE OR hour(_time) BETWEEN 9 AND 17 AND hour(now()) > 8",
+		"SELECT count(*) AS n FROM logs WHERE epoch(now()) - epoch(_time) < 300 AND date_diff('minute', _time, now()) < 5 AND _time <= now()",
+		"SELECT service FROM logs GROUP BY 1 HAVING now() - max(_time) > INTERVAL 2 MINUTE",
 		"SELECT service || host AS source, count(*) AS n FROM logs GROUP BY service, host",
 	} {
 		_, err := compileTestRule(t, api.AlertRule{SQL: valid})
@@ -103,6 +106,11 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 		"WHERE job = 'backup' AND _time > now() - INTERVAL 24 HOUR HAVING n = 0", "WHERE now() - INTERVAL 1 DAY <= _time OR level = 'fatal'",
 		"WHERE _time BETWEEN now() - INTERVAL 1 DAY AND now()", "HAVING max(_time) < now() - INTERVAL 1 DAY",
 		"HAVING now() - max(_time) > INTERVAL 1 DAY", "WHERE _time > (SELECT min(last) FROM (SELECT max(_time) AS last FROM spans GROUP BY name) WHERE last < now() - INTERVAL 1 DAY)",
+		"WHERE _time + INTERVAL 24 HOUR > now()", "WHERE date_diff('hour', _time, now()) < 24", "WHERE epoch(now()) - epoch(_time) < 86400",
+		"WHERE epoch(_time) > epoch(now()) - 86400", "WHERE _time >= current_date", "WHERE _time::date = current_date",
+		"WHERE date_trunc('day', _time) = date_trunc('day', now())", "WHERE time_bucket(INTERVAL 1 HOUR, _time) >= now() - INTERVAL 24 HOUR",
+		"WHERE CAST(_time AS TIMESTAMP) > now() - INTERVAL 1 DAY", "WHERE strftime(_time, '%Y-%m-%d') = strftime(now(), '%Y-%m-%d')",
+		"l JOIN spans s USING (trace_id) WHERE s._time > now() - INTERVAL 1 DAY OR l.level = 'fatal'",
 		"HAVING n > count(*) FILTER (WHERE _time > now() - INTERVAL 1 DAY)", "HAVING n > (SELECT count(*) FROM spans WHERE _time > now() - INTERVAL 1 DAY)",
 	} {
 		definition := api.AlertRule{SQL: "SELECT count(*) AS n FROM logs " + clauses}
@@ -112,6 +120,9 @@ func TestInvalidRulesAreRefusedWithTheirCause(t *testing.T) {
 		require.NoError(t, err, clauses)
 	}
 	checkRefusal("reads only the last 5m", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs WHERE _time >= date_trunc('day', now())"})
+	checkRefusal("up to 24h before", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs WHERE _time > now() - INTERVAL 1 DAY"})
+	checkRefusal("up to 48h before", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs WHERE _time::date = current_date - INTERVAL 1 DAY OR _time > now() - INTERVAL 2 DAY"})
+	checkRefusal("reads only the last 5m", api.AlertRule{SQL: "SELECT count(*) AS n FROM logs WHERE _time > now() - INTERVAL 301 SECOND"})
 	checkRefusal("sql is empty", api.AlertRule{})
 	checkRefusal("position 8", api.AlertRule{SQL: "SELECT FROM logs"})
 	checkRefusal("region", api.AlertRule{SQL: "SELECT 1 FROM logs WHERE region = $region"})

@@ -131,7 +131,7 @@ func (r *ruleRunner) runDeliveries(destination api.AlertDestination, requests <-
 func (r *ruleRunner) planDeliveries(state *State, destination api.AlertDestination, silences []Silence, resends bool) []notification {
 	t, now, undeliveredCount := r.tenant, r.tenant.GetTime(), 0
 	if destination != state.Notifier.AlertDestination {
-		return state.planFormerResolutions(destination, now)
+		return state.planFormerResolutions(destination, now, resends)
 	}
 	slot, err := t.cpuSlots.NewJob(t.ref.ID, tenant.DefaultWeight).Acquire(t.lifetime)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/alerting/notify"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -107,6 +109,27 @@ func TestEditOfTablesKeepsARunningIncident(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplacedAlertmanagerGetsItsResolutionForFiveMinutes(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		webhook := s.rule.AlertDestination
+		s.rule.AlertDestination = api.AlertDestination{Alertmanager: "https://alertmanager.test"}
+		s.addIncident("cart", 0, 2*time.Minute)
+		s.putRule(s.rule)
+		s.sleepUntil(time.Minute)
+		s.rule.AlertDestination = webhook
+		s.putRule(s.rule)
+		s.sleepUntil(3 * time.Minute)
+		s.startGateway()
+		s.sleepUntil(15 * time.Minute)
+		resolutions := slices.DeleteFunc(s.listReceived(), func(alert receivedAlert) bool {
+			return alert.Status != notify.StatusResolved || !strings.Contains(alert.destination, "alertmanager")
+		})
+		require.InDelta(t, 25, len(resolutions), 6)
+		require.InDelta(t, 290, resolutions[len(resolutions)-1].time.Sub(resolutions[0].time).Seconds(), 11)
+		require.Empty(t, s.getStoredState().FormerDestinations)
+	})
 }
 
 func TestSilenceKeepsAnUndeliveredIncidentThatEndedBeforeIt(t *testing.T) {

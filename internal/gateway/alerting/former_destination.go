@@ -40,15 +40,26 @@ func (i *instance) removeFormerID(id int) bool {
 	if !slices.Contains(i.FormerDestinationIDs, id) {
 		return false
 	}
-	i.FormerDestinationIDs = slices.DeleteFunc(slices.Clone(i.FormerDestinationIDs), func(other int) bool { return other == id })
+	i.FormerDestinationIDs = omitID(i.FormerDestinationIDs, id)
 	return true
 }
 
+func omitID(ids []int, id int) []int {
+	return slices.DeleteFunc(slices.Clone(ids), func(other int) bool { return other == id })
+}
+
+// isFormerResolutionRepeated reports whether RepeatedDestinationIDs still get the resolution of i.
+func (i *instance) isFormerResolutionRepeated(now time.Time) bool {
+	return i.Fingerprint != "" && len(i.RepeatedDestinationIDs) > 0 && now.Before(i.FormerResolutionSentAt.Add(resolutionRepeatTime))
+}
+
 // markFormerDelivery records that destination, which is not the current one, has accepted a notification of i.
-func (s *State) markFormerDelivery(destination api.AlertDestination, i *instance, outcome delivery) {
+func (s *State) markFormerDelivery(destination api.AlertDestination, i *instance, outcome delivery, now time.Time) {
 	id := s.findFormerID(destination)
 	if outcome == deliveredResolution {
-		i.removeFormerID(id)
+		if i.removeFormerID(id) && destination.Alertmanager != "" {
+			i.RepeatedDestinationIDs, i.FormerResolutionSentAt = append(slices.Clip(i.RepeatedDestinationIDs), id), now.UTC().Truncate(time.Second)
+		}
 	} else if outcome == deliveredFiring && !slices.Contains(i.FormerDestinationIDs, id) {
 		if id == 0 {
 			for _, former := range s.FormerDestinations {
@@ -62,7 +73,7 @@ func (s *State) markFormerDelivery(destination api.AlertDestination, i *instance
 }
 
 // replaceDestination makes next the destination of the instances that fire or are undelivered. It does not change s.Notifier.
-func (s *State) replaceDestination(next api.AlertDestination) {
+func (s *State) replaceDestination(next api.AlertDestination, now time.Time) {
 	previous, nextID := s.Notifier.AlertDestination, s.findFormerID(next)
 	if next == previous {
 		return
@@ -70,8 +81,9 @@ func (s *State) replaceDestination(next api.AlertDestination) {
 	for index := range s.Instances {
 		i := &s.Instances[index]
 		if i.Delivery == deliveredFiring {
-			s.markFormerDelivery(previous, i, deliveredFiring)
+			s.markFormerDelivery(previous, i, deliveredFiring, now)
 		}
+		i.RepeatedDestinationIDs = omitID(i.RepeatedDestinationIDs, nextID)
 		if wasFormer := i.removeFormerID(nextID); i.isActive() {
 			i.Delivery = deliveredNothing
 			if wasFormer && next.Webhook != "" { // An Alertmanager may have forgotten the firing.
@@ -84,11 +96,15 @@ func (s *State) replaceDestination(next api.AlertDestination) {
 	}
 }
 
-// planFormerResolutions returns the steps for a former destination.
-func (s *State) planFormerResolutions(destination api.AlertDestination, now time.Time) (planned []notification) {
+// planFormerResolutions returns the steps for a former destination. With resends, they include the repetitions for an Alertmanager.
+func (s *State) planFormerResolutions(destination api.AlertDestination, now time.Time, resends bool) (planned []notification) {
 	id := s.findFormerID(destination)
 	for _, i := range s.Instances {
-		if !i.isActive() && slices.Contains(i.FormerDestinationIDs, id) && !s.isErasureDue(&i, now) {
+		isRepetition := resends && i.isFormerResolutionRepeated(now) && slices.Contains(i.RepeatedDestinationIDs, id)
+		if !i.isActive() && (isRepetition || slices.Contains(i.FormerDestinationIDs, id)) && !s.isErasureDue(&i, now) {
+			if i.Delivery = deliveredFiring; isRepetition { // In a step, Delivery is that of its destination.
+				i.Delivery = deliveredResolution
+			}
 			planned = append(planned, notification{instance: i, outcome: deliveredResolution})
 		}
 	}
@@ -104,14 +120,22 @@ func (s *State) abandonResolutions(destination api.AlertDestination, endedBefore
 	}
 }
 
-// trimFormerDestinations removes those that have all of their resolutions, and the oldest ones beyond the limit.
-func (s *State) trimFormerDestinations() {
+// trimFormerDestinations removes those that have all of their resolutions and repetitions, and the oldest ones beyond the limit.
+func (s *State) trimFormerDestinations(now time.Time) {
+	for index := range s.Instances {
+		if i := &s.Instances[index]; !i.isFormerResolutionRepeated(now) {
+			i.RepeatedDestinationIDs, i.FormerResolutionSentAt = nil, time.Time{}
+		}
+	}
 	s.FormerDestinations = slices.DeleteFunc(s.FormerDestinations, func(former formerDestination) bool {
-		return !slices.ContainsFunc(s.Instances, func(i instance) bool { return slices.Contains(i.FormerDestinationIDs, former.ID) })
+		return !slices.ContainsFunc(s.Instances, func(i instance) bool {
+			return slices.Contains(i.FormerDestinationIDs, former.ID) || slices.Contains(i.RepeatedDestinationIDs, former.ID)
+		})
 	})
 	for ; len(s.FormerDestinations) > maxFormerDestinationCount; s.FormerDestinations = s.FormerDestinations[1:] {
 		for index := range s.Instances {
-			if s.Instances[index].removeFormerID(s.FormerDestinations[0].ID) {
+			i, id := &s.Instances[index], s.FormerDestinations[0].ID
+			if i.RepeatedDestinationIDs = omitID(i.RepeatedDestinationIDs, id); i.removeFormerID(id) {
 				s.droppedCount++
 			}
 		}

@@ -66,7 +66,7 @@ func (s *State) markDelivered(destination api.AlertDestination, done []notificat
 		switch i := s.findInstance(step); {
 		case i == nil:
 		case destination != s.Notifier.AlertDestination:
-			s.markFormerDelivery(destination, i, step.outcome)
+			s.markFormerDelivery(destination, i, step.outcome, now)
 		case i.Delivery == step.Delivery && step.outcome != step.Delivery:
 			if i.Delivery = step.outcome; destination.Alertmanager != "" {
 				i.recordSendTime(now)
@@ -78,7 +78,7 @@ func (s *State) markDelivered(destination api.AlertDestination, done []notificat
 // hasDeliveries reports whether a notification for destination is or may become due without a change of s.
 func (s *State) hasDeliveries(destination api.AlertDestination, now time.Time) bool {
 	if destination != s.Notifier.AlertDestination {
-		return len(s.planFormerResolutions(destination, now)) > 0
+		return len(s.planFormerResolutions(destination, now, true)) > 0
 	}
 	return s.Notifier.hasDestination() && slices.ContainsFunc(s.Instances, func(i instance) bool {
 		return i.isUndelivered() || destination.Alertmanager != "" && (i.getState() == api.AlertFiring || i.isResolutionRepeated(now))

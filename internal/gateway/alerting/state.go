@@ -46,6 +46,9 @@ type instance struct {
 	ResolutionSentAt time.Time `json:"resolution_sent_at,omitzero"`
 	// FormerDestinationIDs has those of State.FormerDestinations that have accepted the firing, and not yet the resolution.
 	FormerDestinationIDs []int `json:"former_destination_ids,omitempty"`
+	// RepeatedDestinationIDs has the former Alertmanagers that have accepted the resolution, the last one at FormerResolutionSentAt, and get it again.
+	RepeatedDestinationIDs []int     `json:"repeated_destination_ids,omitempty"`
+	FormerResolutionSentAt time.Time `json:"former_resolution_sent_at,omitzero"`
 	// Labels and Values were read from Tables, and no deletion up to Snapshot has affected them since.
 	Tables   []tenant.Table `json:"tables,omitempty"`
 	Snapshot int64          `json:"snapshot"`
@@ -184,7 +187,7 @@ func (s *State) adoptRule(rule *Rule, now time.Time) {
 		s.resolveAll(rule.CreatedAt, now)
 		s.RuleCreatedAt, s.WindowEnd, s.BacklogStart = rule.CreatedAt, time.Time{}, time.Time{}
 	}
-	s.replaceDestination(rule.AlertDestination)
+	s.replaceDestination(rule.AlertDestination, now)
 	s.Notifier = notifier{Title: rule.Title, Description: rule.Description, ExternalURL: rule.ExternalURL, Labels: rule.Labels, AlertDestination: rule.AlertDestination}
 }
 

@@ -43,7 +43,7 @@ func (r *ruleRunner) updateState(change func(*State, changeInput) error) error {
 	}
 	next.omitUndeliverable()
 	next.eraseDeletedData(deletionSnapshot, now, t.erasureTimeout)
-	next.trimFormerDestinations()
+	next.trimFormerDestinations(now)
 	if r.isUnsaved || next.droppedCount > 0 || !next.isStoredAs(previous) {
 		next.trim(now)
 		droppedCount := next.droppedCount
