@@ -25,6 +25,9 @@ which is skipped and recorded as a loss, unless the queue still has records of i
 
 Commits are repeated only after the whole log. A deletion is confirmed once the log has it and the commits that it covers, so no later pack has its events. In a gap that does not hold.
 
+It was a wrong guess that a log without a gap is whole: one that has [lost its end](bugs/restore-adopts-deleted-events.md) has none. So deletions are now repeated in every restore, in one order with the commits.
+Adopting no pack before such a deletion was the other option. It would lose visible events whenever a bucket-only recovery meets an unconfirmed deletion.
+
 The intent ends with its own CRC32C, so it has a constant checksum. The checksum of a whole replaced pack therefore needs no new field in the entry.
 
 ## Deletions in a gap

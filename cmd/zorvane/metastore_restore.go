@@ -305,12 +305,15 @@ func printRestoreReport(report backup.Report) {
 	}
 	if report.IsLossless {
 		fmt.Println("no acknowledged event was lost")
-	} else {
+	}
+	if report.HasUnloggedDeletion || !report.IsLossless {
 		since := "the cluster was created"
 		if !report.RestoredTime.IsZero() {
 			since = report.RestoredTime.UTC().Format(time.RFC3339)
 		}
 		fmt.Printf("deleted events may be visible again: repeat each deletion, change of rules and revocation of a key since %s\n", since)
+	}
+	if !report.IsLossless {
 		fmt.Println("retentions may be reverted, so no event expires: check them with zorvane tenant list before resume-gc")
 		fmt.Println("events may be lost, so garbage collection stays suspended until resume-gc")
 	}

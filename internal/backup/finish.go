@@ -41,7 +41,9 @@ type Report struct {
 	SalvagedRowCount int64
 	// RepeatedDeletionCount is the number of deletions after the restored revision that were applied again.
 	RepeatedDeletionCount int
-	// RestoredTime precedes each change that the restored metadata lacks. It is zero if it is unknown, or if IsLossless is true.
+	// HasUnloggedDeletion is true if the bucket shows a deletion after the restored revision. The end of the change log may then be lost.
+	HasUnloggedDeletion bool
+	// RestoredTime precedes each change that the restored metadata lacks. It is zero if it is unknown, or with IsLossless and no HasUnloggedDeletion.
 	RestoredTime time.Time
 	// IsLossless is true if every acknowledged event is in the restored metadata or in the queue.
 	IsLossless bool
@@ -107,7 +109,7 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	}
 	report.Problems, report.IsLossless = found.problems, view.Restore.HasWholeLog && len(found.problems) == 0
 	report.SalvagedRowCount, report.RepeatedDeletionCount = found.salvagedRowCount, found.repeatedDeletionCount
-	if !report.IsLossless {
+	if report.HasUnloggedDeletion = found.hasUnloggedDeletion; report.HasUnloggedDeletion || !report.IsLossless {
 		if report.RestoredTime, err = f.findRestoredTime(ctx, view.Restore.Revision); err != nil {
 			return report, err
 		}

@@ -38,10 +38,7 @@ type inspection struct {
 	// incompleteManifests name some of deletedPacks, and collectedManifests are among those.
 	incompleteManifests []unsealedManifest
 	collectedManifests  []packmeta.Entry
-	// [Finisher.applySalvage] sets the two counts, and salvage unless hasCurrentEntries is true.
-	salvage               *salvage
-	salvagedRowCount      int64
-	repeatedDeletionCount int
+	salvageResult
 	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
 	unrecordedLosses []clusterview.Loss
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
@@ -11,44 +10,33 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 )
 
-// redoCommits applies the writers' commits that follow the end of the whole change log. It returns the number of their rows.
+// selectUnloggedCommits returns, in commit order, the intents of the writers' commits that follow the end of the change log.
 //
-// Invariants:
-//  1. Each queue offset is still committed at most once: a pack is adopted only if all of its ranges follow the committed positions.
-//  2. No confirmed deletion covers an adopted row. A deletion waits for the commits of the earlier records, and then for the change log.
-func (f Finisher) redoCommits(ctx context.Context, found *inspection, intents []packmeta.Intent) (rowCount int64, isChanged bool, err error) {
-	partitions, committed := map[uint32]*partitionState{}, map[uint32]clusterview.Position{}
-	for index := range found.partitions {
-		if p := &found.partitions[index]; p.hasDataRecords() {
-			partitions[p.ID], committed[p.ID] = p, p.committed
-		}
-	}
+// Invariant: each queue offset is still committed at most once. A pack is selected only if all of its ranges follow the committed positions.
+func (f Finisher) selectUnloggedCommits(ctx context.Context, found *inspection, intents []packmeta.Intent) ([]packmeta.Intent, error) {
+	partitions := found.indexDataPartitions()
 	var candidates []packmeta.Intent
 	for _, intent := range intents {
 		if !mayFollowLog(intent, found.revision, partitions) {
 			continue
 		} else if isIntact, err := f.hasIntactCopy(ctx, intent.Pack); err != nil {
-			return 0, false, err
+			return nil, err
 		} else if isIntact {
 			candidates = append(candidates, intent)
 		}
 	}
-	for _, intent := range selectCommits(candidates) {
-		skipped, canApply := findSkippedRanges(intent, partitions, committed)
-		if !canApply {
-			continue
-		}
-		if err := f.Metastore.RedoCommit(ctx, intent, committed, skipped); err != nil {
-			return 0, false, fmt.Errorf("commit pack %s: %w", intent.Pack.Object, err)
-		}
-		for _, advance := range intent.Advances {
-			committed[advance.Partition], isChanged = clusterview.Position(advance.Next), true
-		}
-		for _, segment := range intent.Pack.Segments {
-			rowCount += segment.RowCount
+	return selectCommits(candidates), nil
+}
+
+// indexDataPartitions returns the partitions that have data records, by ID.
+func (i *inspection) indexDataPartitions() map[uint32]*partitionState {
+	partitions := map[uint32]*partitionState{}
+	for index := range i.partitions {
+		if p := &i.partitions[index]; p.hasDataRecords() {
+			partitions[p.ID] = p
 		}
 	}
-	return rowCount, isChanged, nil
+	return partitions
 }
 
 // mayFollowLog reports whether the store that was restored at revision could still have applied intent.

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,66 +12,75 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// redoDeletions adds the entries of the deletions that were requested after the restored revision, and returns their number. The
-// controller then writes their records.
-//
-// Invariant: such a deletion covered every file and quarantined record of the restored store. Once a writer has committed events of its
-// tenant to that store, an entry could also cover some that were sent after the deletion, so none is added.
-func (f Finisher) redoDeletions(ctx context.Context, view *clusterview.View, intents []packmeta.Intent) (count int, err error) {
+// selectDeletions returns the last intact intent of each deletion that was requested after the restored revision, ascending by revision.
+// isComplete is false if it omits such a deletion, because no copy is intact or view lacks the tenant.
+func (f Finisher) selectDeletions(ctx context.Context, view *clusterview.View, intents []packmeta.Intent) (selected []packmeta.Intent, isComplete bool, err error) {
 	intents = slices.DeleteFunc(slices.Clone(intents), func(intent packmeta.Intent) bool {
-		if intent.Pack.Tier != packmeta.TierDeletion || intent.Revision < view.Restore.Revision {
-			return true
-		}
-		owner, exists := view.GetTenant(intent.Pack.Segments[0].Tenant.ID)
-		return !exists || owner.Ref() != intent.Pack.Segments[0].Tenant
+		return intent.Pack.Tier != packmeta.TierDeletion || intent.Revision < view.Restore.Revision
 	})
-	if len(intents) == 0 {
-		return 0, nil
-	}
-	scan, err := f.Metastore.ScanEntries(ctx)
-	if err != nil {
-		return 0, err
-	}
+	slices.SortFunc(intents, func(a, b packmeta.Intent) int { return cmp.Compare(b.Revision, a.Revision) })
 	type deletionKey struct {
 		owner tenant.Ref
 		id    string
 	}
-	isAdded, hasLaterRows, quarantineEnds := map[deletionKey]bool{}, map[tenant.Ref]bool{}, map[tenant.Ref]map[uint32]uint64{}
-	for entry := range scan.ScannedEntries {
-		isLater := entry.Revision > view.Restore.Revision
-		if entry.Tier == packmeta.TierDeletion && isLater { // An earlier attempt has added it.
-			isAdded[deletionKey{entry.GetDeletedStream().Tenant, entry.Deletion.ID}] = true
+	isSelected, isComplete := map[deletionKey]bool{}, true
+	for _, intent := range intents {
+		key := deletionKey{intent.Pack.Segments[0].Tenant, intent.Pack.Deletion.ID}
+		if isSelected[key] {
+			continue
 		}
+		if owner, exists := view.GetTenant(key.owner.ID); exists && owner.Ref() == key.owner {
+			if isSelected[key], err = f.hasIntactCopy(ctx, intent.Pack); err != nil {
+				return nil, false, err
+			}
+		}
+		if isComplete = isComplete && isSelected[key]; isSelected[key] {
+			selected = append(selected, intent)
+		}
+	}
+	slices.Reverse(selected)
+	return selected, isComplete, nil
+}
+
+// redoDeletion adds the entry of a deletion that was requested after restoredRevision. The controller then writes its record.
+//
+// Invariant: such a deletion covered every file and quarantined record of the restored store, and redonePacks. Once a writer has committed
+// events of its tenant to that store, an entry could also cover some that were sent after the deletion, so none is added.
+func (f Finisher) redoDeletion(ctx context.Context, restoredRevision int64, deletion *packmeta.Pack, redonePacks []string) (isAdded bool, err error) {
+	scan, err := f.Metastore.ScanEntries(ctx)
+	if err != nil {
+		return false, err
+	}
+	owner, quarantineEnds := deletion.Segments[0].Tenant, map[uint32]uint64{}
+	for entry := range scan.ScannedEntries {
+		isLater := entry.Revision > restoredRevision
+		if entry.Tier == packmeta.TierDeletion && isLater && entry.GetDeletedStream().Tenant == owner && entry.Deletion.ID == deletion.Deletion.ID {
+			return false, nil // An earlier attempt has added it.
+		}
+		mayHaveLaterRows := isLater && entry.Tier <= packmeta.TierManifest && !isRedoneCommit(entry) && !slices.Contains(redonePacks, entry.Object)
 		for _, segment := range entry.StoredSegments {
-			if entry.Tier <= packmeta.TierManifest && segment.NewestRevision > view.Restore.Revision {
-				hasLaterRows[segment.Tenant] = true
+			if mayHaveLaterRows && segment.Tenant == owner && segment.NewestRevision > restoredRevision {
+				return false, nil
 			}
 		}
 		for _, record := range entry.LiveQuarantined {
-			if hasLaterRows[record.Tenant] = hasLaterRows[record.Tenant] || isLater; quarantineEnds[record.Tenant] == nil {
-				quarantineEnds[record.Tenant] = map[uint32]uint64{}
+			if record.Tenant == owner {
+				if mayHaveLaterRows {
+					return false, nil
+				}
+				quarantineEnds[record.Partition] = max(quarantineEnds[record.Partition], record.QueueOffset+1)
 			}
-			quarantineEnds[record.Tenant][record.Partition] = max(quarantineEnds[record.Tenant][record.Partition], record.QueueOffset+1)
 		}
 	}
-	snapshot := scan.Snapshot
-	slices.SortFunc(intents, func(a, b packmeta.Intent) int { return cmp.Compare(b.Revision, a.Revision) })
-	for _, intent := range intents {
-		key := deletionKey{intent.Pack.Segments[0].Tenant, intent.Pack.Deletion.ID}
-		if isAdded[key] || hasLaterRows[key.owner] {
-			continue
-		} else if isIntact, err := f.hasIntactCopy(ctx, intent.Pack); err != nil {
-			return count, err
-		} else if !isIntact {
-			continue
-		}
-		intent.Pack.Deletion.QuarantineEnds = quarantineEnds[key.owner]
-		if snapshot, err = f.Metastore.Recovery.AddRestoredDeletion(ctx, intent.Pack, snapshot); err != nil {
-			return count, fmt.Errorf("repeat deletion %s of tenant %s: %w", key.id, key.owner.ID, err)
-		}
-		isAdded[key], count = true, count+1
-	}
-	return count, nil
+	deletion.Deletion.QuarantineEnds = quarantineEnds
+	err = f.Metastore.Recovery.AddRestoredDeletion(ctx, deletion, scan.Snapshot)
+	return err == nil, err
+}
+
+// isRedoneCommit reports whether a restore has added entry: only then is a writer's pack named with a lease of the lost store.
+func isRedoneCommit(entry packmeta.Entry) bool {
+	lease, err := packmeta.ParseObjectLease(entry.Object)
+	return err == nil && entry.Tier == packmeta.TierWriter && clusterview.GetRestoreGeneration(lease) < clusterview.GetRestoreGeneration(entry.Revision)
 }
 
 // findRestoredTime returns the latest time that the restored store proves to precede revision. It is zero if there is none.

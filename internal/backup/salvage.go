@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +29,11 @@ type salvage struct {
 	unreadManifests []packmeta.Entry
 }
 
-// readSalvage reads the first and last bytes of each unreferenced pack. Every location must answer, since any may have the only whole copy.
-func (f Finisher) readSalvage(ctx context.Context, storageID string) (*salvage, error) {
+// readSalvage reads the first and last bytes of each unreferenced pack. With needsEveryLocation, each must answer, since any may have the
+// only whole copy. Otherwise a quorum must.
+func (f Finisher) readSalvage(ctx context.Context, storageID string, needsEveryLocation bool) (*salvage, error) {
 	s := &salvage{copySizes: map[string]map[string]int64{}, sealedEntries: map[string][]packmeta.Entry{}}
-	if err := f.listUnreferenced(ctx, s); err != nil {
+	if err := f.listUnreferenced(ctx, s, needsEveryLocation); err != nil {
 		return nil, fmt.Errorf("look for unreferenced packs; %w", err)
 	}
 	var mutex sync.Mutex // guards s.intents and s.sealedEntries
@@ -63,7 +65,7 @@ func (f Finisher) readSalvage(ctx context.Context, storageID string) (*salvage, 
 }
 
 // listUnreferenced sets s.copySizes and s.unreadManifests.
-func (f Finisher) listUnreferenced(ctx context.Context, s *salvage) error {
+func (f Finisher) listUnreferenced(ctx context.Context, s *salvage, needsEveryLocation bool) error {
 	scan, err := f.Metastore.ScanEntries(ctx)
 	if err != nil {
 		return err
@@ -95,17 +97,31 @@ func (f Finisher) listUnreferenced(ctx context.Context, s *salvage) error {
 		return err
 	}
 	isReferenced := newNameSet(referenced)
-	_, err = listEveryLocation(f.Store, func(location string) ([]struct{}, error) {
-		return nil, f.Store.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
+	type storedCopy struct {
+		objstore.Info
+		location string
+	}
+	listAt := func(ctx context.Context, location string) (copies []storedCopy, err error) {
+		err = f.Store.ListInParallel(ctx, location, packmeta.PackObjectPrefix, 0, func(info objstore.Info) error {
 			if _, err := packmeta.ParseObjectLease(info.Name); err == nil && !isReferenced(info.Name) {
-				if s.copySizes[info.Name] == nil {
-					s.copySizes[info.Name] = map[string]int64{}
-				}
-				s.copySizes[info.Name][location] = info.Size
+				copies = append(copies, storedCopy{info, location})
 			}
 			return nil
 		})
-	})
+		return copies, err
+	}
+	var copies []storedCopy
+	if needsEveryLocation {
+		copies, err = listEveryLocation(f.Store, func(location string) ([]storedCopy, error) { return listAt(ctx, location) })
+	} else {
+		copies, err = listQuorum(ctx, f.Store, nil, listAt)
+	}
+	for _, stored := range copies {
+		if s.copySizes[stored.Name] == nil {
+			s.copySizes[stored.Name] = map[string]int64{}
+		}
+		s.copySizes[stored.Name][stored.location] = stored.Size
+	}
 	return err
 }
 
@@ -144,28 +160,91 @@ func (f Finisher) hasIntactCopy(ctx context.Context, pack *packmeta.Pack) (bool,
 }
 
 // applySalvage repeats the transactions after the restored revision whose objects prove them safe, and returns the inspection after that.
-// With the whole change log those are commits, and otherwise deletions: a commit in a gap may have events that a later deletion has erased.
+//
+// A log that has lost its end looks whole, so deletions are always repeated. Commits are repeated only if nothing shows that the log is
+// incomplete: a deletion whose object is already collected may have erased their events.
 func (f Finisher) applySalvage(ctx context.Context, view *clusterview.View, found *inspection, storageID string, inspect func() (*inspection, error)) (*inspection, error) {
-	if found.hasCurrentEntries && (!found.hasWholeLog || len(found.problems) == 0) {
-		return found, nil // The queue has every record, or an earlier attempt has repeated the commits.
+	if found.hasCurrentEntries && !found.hasWholeLog {
+		return found, nil // An earlier attempt has repeated the transactions, and then accepted a loss.
 	}
-	s, err := f.readSalvage(ctx, storageID)
+	queueHasEveryRecord := found.hasWholeLog && len(found.problems) == 0
+	s, err := f.readSalvage(ctx, storageID, !queueHasEveryRecord)
 	if err != nil {
 		return nil, err
 	}
-	if !found.hasWholeLog {
-		found.salvage = s
-		found.repeatedDeletionCount, err = f.redoDeletions(ctx, view, s.intents)
-		return found, err
+	deletions, hasEveryDeletion, err := f.selectDeletions(ctx, view, s.intents)
+	if err != nil {
+		return nil, err
 	}
-	rowCount, isChanged, err := f.redoCommits(ctx, found, s.intents)
-	if err == nil && isChanged {
-		problems := found.problems
-		if found, err = inspect(); err == nil {
-			if found.salvage, found.salvagedRowCount = s, rowCount; len(found.problems) == 0 {
-				found.problems = problems
+	var commits []packmeta.Intent
+	if found.hasWholeLog && !found.hasLostCommits && hasEveryDeletion {
+		candidates := s.intents
+		if queueHasEveryRecord { // The writers can repeat the commits that no deletion must follow.
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(intent packmeta.Intent) bool {
+				return len(deletions) == 0 || intent.Revision > deletions[len(deletions)-1].Revision
+			})
+		}
+		if commits, err = f.selectUnloggedCommits(ctx, found, candidates); err != nil {
+			return nil, err
+		}
+	}
+	result := salvageResult{salvage: s, hasUnloggedDeletion: len(deletions) > 0 || !hasEveryDeletion}
+	if err := f.redoTransactions(ctx, found, commits, deletions, &result); err != nil {
+		return nil, err
+	}
+	if problems := found.problems; len(result.redonePacks) > 0 {
+		if found, err = inspect(); err != nil {
+			return nil, err
+		} else if len(found.problems) == 0 {
+			found.problems = problems
+		}
+	}
+	found.salvageResult = result
+	return found, nil
+}
+
+// salvageResult is what [Finisher.applySalvage] has found and done.
+type salvageResult struct {
+	salvage *salvage
+	// redonePacks are the objects of the repeated commits.
+	redonePacks           []string
+	salvagedRowCount      int64
+	repeatedDeletionCount int
+	// hasUnloggedDeletion is true if the bucket has the object of a deletion that follows the restored revision.
+	hasUnloggedDeletion bool
+}
+
+// redoTransactions applies commits and deletions, which both ascend by revision, in that order. A commit precedes a deletion of equal revision.
+//
+// Invariants:
+//  1. A deletion covers each event that was acknowledged before its request: it reads its revision after the commit of those.
+//  2. It covers no event that was sent after its reply: the writer of such an event waits for a view with the deletion's record.
+func (f Finisher) redoTransactions(ctx context.Context, found *inspection, commits, deletions []packmeta.Intent, result *salvageResult) error {
+	intents := slices.Concat(commits, deletions)
+	slices.SortStableFunc(intents, func(a, b packmeta.Intent) int { return cmp.Compare(a.Revision, b.Revision) })
+	partitions, committed := found.indexDataPartitions(), map[uint32]clusterview.Position{}
+	for id, p := range partitions {
+		committed[id] = p.committed
+	}
+	for _, intent := range intents {
+		if intent.Pack.Tier == packmeta.TierDeletion {
+			if isAdded, err := f.redoDeletion(ctx, found.revision, intent.Pack, result.redonePacks); err != nil {
+				return fmt.Errorf("repeat deletion %s of tenant %s: %w", intent.Pack.Deletion.ID, intent.Pack.Segments[0].Tenant.ID, err)
+			} else if isAdded {
+				result.repeatedDeletionCount++
+			}
+		} else if skipped, canApply := findSkippedRanges(intent, partitions, committed); canApply {
+			if err := f.Metastore.RedoCommit(ctx, intent, committed, skipped); err != nil {
+				return fmt.Errorf("commit pack %s: %w", intent.Pack.Object, err)
+			}
+			result.redonePacks = append(result.redonePacks, intent.Pack.Object)
+			for _, advance := range intent.Advances {
+				committed[advance.Partition] = clusterview.Position(advance.Next)
+			}
+			for _, segment := range intent.Pack.Segments {
+				result.salvagedRowCount += segment.RowCount
 			}
 		}
 	}
-	return found, err
+	return nil
 }

@@ -141,7 +141,7 @@ func TestRecoveryFromTheBucketCommitsEachUnloggedOffsetOnce(t *testing.T) {
 	}
 	f.findHolder(expected[0]).Truncate(expected[0])
 	f.findHolder(expected[1]).FlipBit(expected[1], 30)
-	f.uploadDeletion("unconfirmed", f.revision)
+	f.uploadDeletion("logged", f.revision-1)
 
 	_, err := f.FinishRestore(t.Context(), false)
 	require.ErrorIs(t, err, ErrIncompleteRestore)

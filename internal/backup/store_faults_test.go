@@ -163,5 +163,5 @@ func TestNoSubsetOfStoppedStoresHidesALostSealedPack(t *testing.T) {
 	report, err := finisher.FinishRestore(ctx, false)
 	require.NoError(t, err)
 	require.True(t, report.IsLossless)
-	require.Equal(t, listingCount+1, backends[0].CountListings(packmeta.PackObjectPrefix), "one listing serves both inspections")
+	require.Equal(t, listingCount+2, backends[0].CountListings(packmeta.PackObjectPrefix), "one listing serves both inspections, and one the search for deletions")
 }

@@ -125,7 +125,7 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 			return
 		}
 		if pack.commit.Pack != nil && w.Views.GetView().ClusterVersion >= release.ClusterVersion4 {
-			pack.data = pack.commit.AppendIntent(pack.data, storageID, intentSequence.Add(1))
+			pack.data = pack.commit.AppendIntent(pack.data, storageID, w.Views.GetView().Revision, intentSequence.Add(1))
 		}
 		upload := func() {
 			err := w.uploadPack(uploadContext, pack, func() bool { return isFirst && readContext.Err() == nil })

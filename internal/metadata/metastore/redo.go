@@ -19,9 +19,10 @@ func (c PartitionStore) ReadStorageID(ctx context.Context) (string, error) {
 	return string(record.Value), err
 }
 
-// AppendIntent appends the [packmeta.Intent] of the commit to data, the items of its pack, and updates the pack's size.
-func (c *Commit) AppendIntent(data []byte, storageID string, sequence uint64) []byte {
-	intent := packmeta.Intent{StorageID: storageID, Revision: c.ClaimRevision, Sequence: sequence, Pack: c.Pack}
+// AppendIntent appends the [packmeta.Intent] of the commit to data, the items of its pack, and updates the pack's size. viewRevision
+// must be read after the claim horizon, so that it follows each deletion that was confirmed before one of the records was sent.
+func (c *Commit) AppendIntent(data []byte, storageID string, viewRevision int64, sequence uint64) []byte {
+	intent := packmeta.Intent{StorageID: storageID, Revision: viewRevision, Sequence: sequence, Pack: c.Pack}
 	for _, a := range c.Advances {
 		intent.Advances = append(intent.Advances, packmeta.IntentAdvance{
 			Partition: a.Partition, OwnerEpoch: a.OwnerEpoch, LogGeneration: a.LogGeneration, Previous: packmeta.IntentPosition(a.Previous), Next: packmeta.IntentPosition(a.Next),

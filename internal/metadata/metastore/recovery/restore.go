@@ -60,10 +60,9 @@ func (c Store) UnsealRestoredEntries(ctx context.Context, manifest packmeta.Entr
 	return c.swapRestoredEntries(ctx, swap, schema.EntryPrefix+manifest.Object)
 }
 
-// AddRestoredDeletion adds the entry of a deletion during an unfinished restore, unless the entries have changed since snapshot. It returns
-// the next snapshot.
-func (c Store) AddRestoredDeletion(ctx context.Context, deletion *packmeta.Pack, snapshot int64) (int64, error) {
-	return c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.EntryHeadKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
+// AddRestoredDeletion adds the entry of a deletion during an unfinished restore, unless the entries have changed since snapshot.
+func (c Store) AddRestoredDeletion(ctx context.Context, deletion *packmeta.Pack, snapshot int64) error {
+	_, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.EntryHeadKey}, func(current etcdclient.ReadSet) ([]clientv3.Op, error) {
 		if current[schema.RestoreKey] == nil {
 			return nil, errRestoreFinished
 		}
@@ -72,6 +71,7 @@ func (c Store) AddRestoredDeletion(ctx context.Context, deletion *packmeta.Pack,
 		}
 		return schema.BuildSwapOps(&packmeta.Swap{Add: []*packmeta.Pack{deletion}})
 	})
+	return err
 }
 
 // swapRestoredEntries applies swap to the current entries, unless one of requiredKeys does not exist.
