@@ -50,4 +50,5 @@ time range. The manifest's entry has their sums for each tenant and table, and t
 | 4 packs that each have a file of the same 100 tenants | Gives up after 2^27 steps, in about 1 s |
 
 The last is a subset-sum problem. The checksum of a section cannot decide it, because it covers revisions that no pack has. Only a description in each file would, for files written later.
+The only result is the original one only if no pack is lost. That was [overlooked at first](bugs/rebuild-gives-pack-to-other-tenant.md).
 A rebuilt file gets the revisions of its section, so it expires with that section's newest file.

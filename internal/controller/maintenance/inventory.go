@@ -38,12 +38,12 @@ type Reconciler struct {
 	lastOrphanReport  atomic.Pointer[orphanReport]
 	// isRebuilding is set during a rebuild of manifests, and during the pause after one that has failed.
 	isRebuilding atomic.Bool
-	// needsBackupScrub is set by a sign of a corrupt copy under [objstore.BackupPrefix], until repairUnrecorded has scrubbed all of those.
+	// needsBackupScrub is set by a sign of a corrupt copy of an object without an entry, such as a backup, until repairUnrecorded has scrubbed all of those.
 	needsBackupScrub atomic.Bool
 	// repairedZones has the zone of each location that was reachable when repairUnrecorded last succeeded. It is nil
 	// from a sign of a lost disk or copy, or a change of those locations or zones, until it succeeds again.
 	repairedZones map[string]string
-	// unscrubbed has the objects that [Reconciler.checkRestartedStore] has still to scrub, by location.
+	// unscrubbed has the objects that [Reconciler.checkRestartedStore] has still to scrub, by location. A location stays until it is ready.
 	unscrubbed map[string][]string
 	// unreachableSince maps each location whose last listing failed to the first of those failures.
 	unreachableSince map[string]time.Time
@@ -106,14 +106,15 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 		return err
 	}
 	plan := r.planRepairs(inventories, snapshot, references)
-	if len(plan.unreachable) == 0 && (plan.lostCount > 0 || references.CheckComplete() != nil) {
-		r.startRebuild(ctx, inventories)
+	corrupt, corruptErr := r.listCorruptManifests(ctx, references)
+	if len(plan.unreachable) == 0 && (plan.lostCount > 0 || len(corrupt) > 0 || references.CheckComplete() != nil) {
+		r.startRebuild(ctx, inventories, corrupt)
 	}
 	complete, err := r.repairCopies(ctx, inventories, plan)
 	if references.CheckComplete() != nil {
 		complete = nil
 	}
-	errs := []error{err, references.CheckComplete()}
+	errs := []error{err, corruptErr, references.CheckComplete()}
 	summary := inventorySummary{isUnfinished: plan.hasDeferredRepairs || plan.uncheckedCount > 0 || len(plan.delayed) > 0}
 	for _, listing := range complete {
 		if len(listing.startMarkers) == 0 {

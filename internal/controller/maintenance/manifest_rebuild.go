@@ -2,8 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -16,9 +19,18 @@ type ListedObject struct {
 	Size int64
 }
 
+// listCorruptManifests returns the manifests that the scrub could not repair. A listing does not show those.
+func (r *Reconciler) listCorruptManifests(ctx context.Context, references ReferenceSet) ([]string, error) {
+	record, err := r.Store.GetRecord(ctx, corruptRecordName)
+	return slices.DeleteFunc(strings.Fields(string(record.Value)), func(name string) bool {
+		entry, exists := references.GetEntry(name)
+		return !exists || entry.Tier != packmeta.TierManifest
+	}), err
+}
+
 // startRebuild rebuilds the manifests that have no intact copy, unless a rebuild is running or has just failed. It reads their packs, so the
 // inventories do not wait for it. REQUIRES: every listing of inventories has succeeded.
-func (r *Reconciler) startRebuild(ctx context.Context, inventories []*inventory) {
+func (r *Reconciler) startRebuild(ctx context.Context, inventories []*inventory, corruptManifests []string) {
 	if !r.isRebuilding.CompareAndSwap(false, true) {
 		return
 	}
@@ -27,7 +39,10 @@ func (r *Reconciler) startRebuild(ctx context.Context, inventories []*inventory)
 		unreferenced, err := r.listUnreferenced(ctx, inventories)
 		if err == nil {
 			var count int
-			if count, err = r.References.RebuildManifests(ctx, func(object string) bool { return countListedCopies(inventories, object) > 0 }, unreferenced); count > 0 {
+			seemsIntact := func(object string) bool {
+				return countListedCopies(inventories, object) > 0 && !slices.Contains(corruptManifests, object)
+			}
+			if count, err = r.References.RebuildManifests(ctx, seemsIntact, unreferenced); count > 0 {
 				r.Logger.Warn("lost manifests were rebuilt from their packs", "count", count)
 			}
 		}

@@ -48,7 +48,7 @@ func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*invent
 	backupSizes, scrubsBackups := map[string]int64{}, r.needsBackupScrub.Load() && len(unreachable) == 0
 	for name, object := range objects {
 		present, size := object.listWholeCopies()
-		if object.needsScrub = scrubsBackups && strings.HasPrefix(name, objstore.BackupPrefix); !object.needsScrub && len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
+		if object.needsScrub = scrubsBackups; !object.needsScrub && len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
 			delete(objects, name)
 		} else if checksum, hasChecksum := payload.ParseChecksum(name); hasChecksum {
 			object.checksums = []objstore.RangeChecksum{{Size: size, Checksum: checksum}}
@@ -133,10 +133,10 @@ func (r *Reconciler) listUnrecorded(ctx context.Context, inventories []*inventor
 }
 
 func (r *Reconciler) repairUnrecordedObject(ctx context.Context, name string, object *unrecordedObject, unreachable []string) error {
-	present, _ := object.listWholeCopies()
+	present, size := object.listWholeCopies()
 	source := objstore.Object{Name: name, Locations: present}
-	if object.needsScrub && object.checksums != nil {
-		corrupt, err := r.Objects.Scrub(ctx, source, object.checksums[0].Size, object.checksums)
+	if object.needsScrub && object.checksums != nil && len(present) > 0 {
+		corrupt, err := r.Objects.Scrub(ctx, source, size, object.checksums)
 		if r.logCorruptCopies(name, corrupt, err); err != nil && len(corrupt) < len(present) {
 			return err
 		}

@@ -32,7 +32,7 @@ func (r *Reconciler) checkRestartedStore(ctx context.Context, location string, r
 			}
 		}
 	}
-	if r.unscrubbed[location] == nil {
+	if _, isCorrupt := r.unscrubbed[location]; !isCorrupt {
 		var sample []packmeta.Entry
 		seenCount := 0
 		for entry := range listEntries {
@@ -53,6 +53,8 @@ func (r *Reconciler) checkRestartedStore(ctx context.Context, location string, r
 	}
 	if r.unscrubbed[location], err = r.scrubUntilDeadline(ctx, r.unscrubbed[location], references); len(r.unscrubbed[location]) > 0 {
 		return false, err
+	} else if r.needsBackupScrub.Load() { // The next inventory scrubs the objects without an entry.
+		return false, nil
 	}
 	delete(r.unscrubbed, location)
 	return true, nil

@@ -34,7 +34,7 @@ type assignmentSearch struct {
 // assignSections returns the section of manifest for each file of packs, and none for those of the packs that it did not have.
 //
 // Invariant: the result is the only one with the entry's number of packs, and with each section's numbers of files, bytes and rows, and its time
-// range. The original is such an assignment, so no file gets another tenant, and no pack that lost its commit is adopted beside the one that won.
+// range. If packs has all original packs, that is their assignment, so no file gets another tenant, and no pack that lost its commit is adopted beside the one that won.
 func assignSections(manifest packmeta.Entry, packs [][]segment.Info) ([][]int, error) {
 	s := &assignmentSearch{manifest: manifest, packs: packs, current: make([][]int, len(packs))}
 	for item, section := range manifest.Manifest.Sections {

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,31 +45,82 @@ type packContents struct {
 }
 
 // RebuildManifests implements [maintenance.References].
-func (r References) RebuildManifests(ctx context.Context, isListed func(object string) bool, unreferenced []maintenance.ListedObject) (rebuiltCount int, err error) {
+func (r References) RebuildManifests(ctx context.Context, seemsIntact func(object string) bool, unreferenced []maintenance.ListedObject) (rebuiltCount int, err error) {
 	objects, err := r.Loader.LoadObjects(ctx)
 	if err != nil {
 		return 0, err
 	}
-	var errs []error
+	// Every search precedes the first swap, since each manifest's result depends on the packs that the others may have.
+	var plans []rebuildPlan
 	filesByObject := map[string][]segment.Info{}
 	for lost := range objects.Entries(packmeta.TierManifest, packmeta.TierManifest) {
-		if isListed(lost.Object) && !objects.IsUnreadable(lost.Object) || !r.Rewriter.IsLost(ctx, lost) {
+		isUnread := objects.IsUnreadable(lost.Object)
+		isLost := (isUnread || !seemsIntact(lost.Object)) && r.Rewriter.IsLost(ctx, lost)
+		if !isLost && !isUnread {
 			continue
 		}
-		packs, err := r.Rewriter.readContents(ctx, lost, listCandidates(objects, lost, unreferenced), filesByObject)
-		if err == nil {
-			err = checkDeletions(objects, lost)
+		plan := rebuildPlan{manifest: lost, isLost: isLost}
+		if plan.packs, err = r.Rewriter.readContents(ctx, lost, listCandidates(objects, lost, unreferenced), filesByObject); err != nil {
+			return 0, fmt.Errorf("read the possible packs of manifest %s: %w", lost.Object, err)
 		}
+		plan.assignPacks()
+		plans = append(plans, plan)
+	}
+	var errs []error
+	for _, plan := range plans {
+		if !plan.isLost {
+			continue
+		}
+		err := cmp.Or(plan.err, plan.checkExclusive(plans), checkDeletions(objects, plan.manifest))
 		if err == nil {
-			err = r.Rewriter.rebuildManifest(ctx, lost, packs)
+			err = r.Rewriter.rebuildManifest(ctx, plan)
 		}
 		if err != nil {
-			errs = append(errs, fmt.Errorf("rebuild the lost manifest %s: %w", lost.Object, err))
+			errs = append(errs, fmt.Errorf("rebuild the lost manifest %s: %w", plan.manifest.Object, err))
 		} else {
 			rebuiltCount++
 		}
 	}
 	return rebuiltCount, errors.Join(errs...)
+}
+
+// rebuildPlan is the search for the packs of a manifest that is lost, or that this term has not read.
+type rebuildPlan struct {
+	manifest packmeta.Entry
+	isLost   bool
+	// packs are those that manifest may have. assignment is the result of [assignSections] for them, unless err is set.
+	packs      []packContents
+	assignment [][]int
+	err        error
+}
+
+func (p *rebuildPlan) assignPacks() {
+	files := make([][]segment.Info, len(p.packs))
+	for index := range p.packs {
+		files[index] = p.packs[index].files
+	}
+	p.assignment, p.err = assignSections(p.manifest, files)
+}
+
+// mayHavePack reports whether the manifest may have p.packs[index]. Without an assignment, that holds for each.
+func (p *rebuildPlan) mayHavePack(index int) bool {
+	return p.err != nil || len(p.assignment[index]) > 0
+}
+
+// checkExclusive fails if the manifest of another of plans may have a pack of p. If a pack of p is lost, the only assignment can have an equal one of another tenant.
+func (p *rebuildPlan) checkExclusive(plans []rebuildPlan) error {
+	isAssigned := map[string]bool{}
+	for index, pack := range p.packs {
+		isAssigned[pack.Name] = p.mayHavePack(index)
+	}
+	for _, other := range plans {
+		for index, pack := range other.packs {
+			if other.manifest.Object != p.manifest.Object && other.mayHavePack(index) && isAssigned[pack.Name] {
+				return fmt.Errorf("pack %s may belong to the unreadable manifest %s", pack.Name, other.manifest.Object)
+			}
+		}
+	}
+	return nil
 }
 
 // listCandidates returns objects that include the packs of lost.
@@ -88,7 +140,7 @@ func listCandidates(objects *manifest.ObjectSet, lost packmeta.Entry, unreferenc
 	return candidates
 }
 
-// readContents returns those of candidates that consist of files in the time range of lost. It caches their files in filesByObject.
+// readContents returns those of candidates that consist of files that each fit a section of lost. It caches their files in filesByObject.
 func (r *Rewriter) readContents(ctx context.Context, lost packmeta.Entry, candidates []maintenance.ListedObject, filesByObject map[string][]segment.Info,
 ) (packs []packContents, err error) {
 	for _, candidate := range candidates {
@@ -100,7 +152,12 @@ func (r *Rewriter) readContents(ctx context.Context, lost packmeta.Entry, candid
 			}
 		}
 		isOutside := func(file segment.Info) bool {
-			return !slices.ContainsFunc(lost.Segments, func(summary packmeta.Segment) bool { return isInTimeRange(&file, &summary) })
+			for item := range lost.Segments {
+				if summary := &lost.Segments[item]; isInTimeRange(&file, summary) && file.RowCount <= summary.RowCount && file.Size <= lost.Manifest.Sections[item].ByteCount {
+					return false
+				}
+			}
+			return true
 		}
 		if filesByObject[candidate.Name] = files; len(files) > 0 && !slices.ContainsFunc(files, isOutside) {
 			packs = append(packs, packContents{candidate, files})
@@ -127,19 +184,12 @@ func checkDeletions(objects *manifest.ObjectSet, lost packmeta.Entry) error {
 	return nil
 }
 
-// rebuildManifest replaces lost by a manifest of those of packs that it had. Each file gets the revisions of its whole section, so it
+// rebuildManifest replaces the manifest of plan by one of the assigned packs. Each file gets the revisions of its whole section, so it
 // may expire later than it would have, and never earlier.
-func (r *Rewriter) rebuildManifest(ctx context.Context, lost packmeta.Entry, packs []packContents) error {
-	files := make([][]segment.Info, len(packs))
-	for index := range packs {
-		files[index] = packs[index].files
-	}
-	assignment, err := assignSections(lost, files)
-	if err != nil {
-		return err
-	}
+func (r *Rewriter) rebuildManifest(ctx context.Context, plan rebuildPlan) error {
+	lost, packs := plan.manifest, plan.packs
 	var entries []packmeta.Entry
-	for index, sections := range assignment {
+	for index, sections := range plan.assignment {
 		if len(sections) > 0 {
 			entry, err := r.buildEntry(ctx, lost, packs[index], sections)
 			if entries = append(entries, entry); err != nil {

@@ -1,0 +1,64 @@
+package sealing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/controller/storagetest"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+)
+
+func TestLostManifestTakesNoEqualPackOfAnotherTenant(t *testing.T) {
+	c, first, second := startSealingCluster(t)
+	stop := c.StartCatalog()
+	file := c.NewFile(first, 1)
+	commitAndSeal(t, c, file)
+	file.Stream = second
+	commitAndSeal(t, c, file)
+	waitForGarbageCollection(t, c)
+	lostPack, manifests := c.ListFiles(first)[0].Object, listEntries(t, c, packmeta.TierManifest)
+	require.Len(t, manifests, 2)
+	stop()
+	for _, object := range []string{lostPack, manifests[0].Object, manifests[1].Object} {
+		require.NoError(t, c.Objects.Delete(t.Context(), object))
+	}
+	c.StartCatalog()
+	requireNoRebuild := func() {
+		for range 3 {
+			storagetest.WaitForInventories(c)
+		}
+		for _, lost := range manifests {
+			_, exists := c.Controller.Entries.GetEntry(lost.Object)
+			require.True(t, exists, "the manifest of tenant %s", lost.Segments[0].Tenant.ID)
+		}
+	}
+	requireNoRebuild()
+	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), second.Tenant.ID))
+	requireNoRebuild()
+	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), first.Tenant.ID))
+	c.WaitUntil("both entries are dropped", func() bool { return len(listEntries(t, c, packmeta.TierManifest)) == 0 })
+}
+
+func TestManifestThatBecomesCorruptDuringATermIsRebuilt(t *testing.T) {
+	c, first, _ := startSealingCluster(t)
+	c.Config.ScrubInterval = time.Second
+	c.StartCatalog()
+	commitAndSeal(t, c, c.NewFile(first, 1, 2))
+	waitForGarbageCollection(t, c)
+	storagetest.WaitForInventories(c)
+	corrupt := listEntries(t, c, packmeta.TierManifest)[0]
+	// The scrub can repair one copy before the next is changed.
+	c.WaitUntil("the manifest is replaced", func() bool {
+		_, exists := c.Controller.Entries.GetEntry(corrupt.Object)
+		for _, location := range corrupt.Locations {
+			if exists {
+				require.NoError(t, c.Objects.PutCopy(t.Context(), location, corrupt.Object, make([]byte, corrupt.Size)))
+			}
+		}
+		return !exists
+	})
+	c.WaitForProblems()
+	require.Equal(t, []int64{1, 2}, c.ReadIDs(first))
+}
