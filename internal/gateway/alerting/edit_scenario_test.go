@@ -14,6 +14,26 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
+func TestLabelThatIsAStatisticHasAWarning(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		for sql, expectedCount := range map[string]int{
+			simulatedSQL: 0,
+			"SELECT service, (SELECT count(*) FROM logs) AS total FROM logs GROUP BY ALL":                              0,
+			"SELECT duration > (SELECT avg(duration) FROM logs) AS is_slow, count(*) AS n FROM logs GROUP BY 1":        0,
+			"SELECT total, count(*) AS n FROM (SELECT service, count(*) AS total FROM logs GROUP BY 1) GROUP BY total": 1,
+		} {
+			s.rule.SQL = sql
+			s.putRule(s.rule)
+			time.Sleep(time.Minute)
+			warnings := s.getStatus().Warnings
+			require.Len(t, warnings, expectedCount, sql)
+			for _, warning := range warnings {
+				require.Contains(t, warning, `the column "total" is a group key`)
+			}
+		}
+	})
+}
+
 func TestLoweredDelayFiresNoHealthAlert(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.rule.Delay = tenant.Duration(10 * time.Minute)

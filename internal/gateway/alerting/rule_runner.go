@@ -64,7 +64,7 @@ type ruleRunner struct {
 	// minDueAt is the earliest time from which lateness counts. dueAt can precede it after an edit or a move.
 	minDueAt time.Time
 	outcome
-	// defects are those of the statement of rule.
+	// defects has the defects and warnings of the statement of rule.
 	defects          []string
 	undeliveredCount int
 	// withheldCount is the number of notifications that a full state had no room for. It stays until the rule has caught up.
@@ -218,7 +218,7 @@ func (r *ruleRunner) evaluateRule(ctx context.Context, rule *Rule, resumeEnd tim
 	analyzed := *rule
 	if analysis, err := t.analyzeRule(ctx, t.ref.ID, rule); err == nil {
 		analyzed.MeasureColumns = analysis.measureColumns
-		r.recordOutcome(ctx, func() { r.defects = analysis.defects })
+		r.recordOutcome(ctx, func() { r.defects = slices.Concat(analysis.defects, analysis.warnings) })
 	}
 	for nextEnd := getLatestTime(end, resumeEnd); ; nextEnd = end {
 		r.recordOutcome(ctx, func() { r.nextEnd, r.dueAt = nextEnd, nextEnd.Add(s.delay) })

@@ -24,6 +24,8 @@ type statementAnalysis struct {
 	measureColumns []int
 	// defects has the reasons for which the rule cannot do what it says.
 	defects []string
+	// warnings has the likely mistakes, for which the rule is not refused.
+	warnings []string
 }
 
 func compileForAnalysis(definition *api.AlertRule, end time.Time) (*plan.Plan, error) {
@@ -43,9 +45,12 @@ func analyzeStatement(definition *api.AlertRule) (statementAnalysis, error) {
 		return statementAnalysis{}, err
 	}
 	analysis := statementAnalysis{columns: compiled.Columns}
-	for index := range compiled.Columns {
+	for index, name := range compiled.Columns {
 		if compiled.IsOutputMeasure(index) {
 			analysis.measureColumns = append(analysis.measureColumns, index)
+		} else if compiled.IsOutputStatistic(index) {
+			analysis.warnings = append(analysis.warnings, fmt.Sprintf("the column %.100q is a group key and so a label, but an aggregate computes it: "+
+				"each change of it resolves the instance and restarts the count of for. To make it a value, select its max() instead of grouping by it", name))
 		}
 	}
 	if key := compiled.DescribeUnselectedGroupKey(); key != "" && len(analysis.measureColumns) > 0 {

@@ -10,6 +10,14 @@ func (p *Plan) IsOutputMeasure(index int) bool {
 	return finder.isMeasure(p, p.Outputs[index])
 }
 
+// IsOutputStatistic reports whether p.Outputs[index] depends, even through a group key, on an aggregate that computes a new value, unlike
+// min or arg_max. Such an output tends to change with each event. REQUIRES: as for IsOutputMeasure.
+func (p *Plan) IsOutputStatistic(index int) bool {
+	finder := newMeasureFinder(p)
+	finder.findsStatistics = true
+	return finder.isMeasure(p, p.Outputs[index])
+}
+
 // DescribeUnselectedGroupKey returns an outermost group key that no output other than a measure depends on, or "" if p shows none. Rows
 // can then differ only in their measures. REQUIRES: as for IsOutputMeasure.
 func (p *Plan) DescribeUnselectedGroupKey() string {
@@ -33,6 +41,8 @@ func (p *Plan) DescribeUnselectedGroupKey() string {
 
 type measureFinder struct {
 	stages []*Plan
+	// findsStatistics selects the definition of IsOutputStatistic.
+	findsStatistics bool
 	// results bounds the work, since each stage can use a column of the previous one many times.
 	results map[*Expression]bool
 	// usedKeys gets the group keys that the search reaches.
@@ -49,6 +59,11 @@ func (f measureFinder) isMeasure(stage *Plan, e *Expression) bool {
 	result, isKnown := f.results[e]
 	switch {
 	case isKnown:
+	case f.findsStatistics && e.Operation == GroupKey:
+		result = f.isMeasure(stage, stage.GroupKeys[e.Index])
+	case f.findsStatistics && e.Operation == AggregateResult:
+		result = stage.Aggregates[e.Index].Statistic != Extreme
+	case f.findsStatistics && e.Operation == Placeholder:
 	case e.Operation == AggregateResult || e.Operation == WindowCall || e.Operation == Placeholder:
 		result = true
 	case e.Operation == GroupKey:
