@@ -146,23 +146,11 @@ func (e *Enforcer) deleteLostManifest(ctx context.Context, policy *expiryPolicy,
 	if errors.Is(rewriteErr, swap.ErrInputChanged) || !policy.planManifest(manifest).isDestroyed || !e.Rewriter.IsLost(ctx, manifest) {
 		return rewriteErr
 	}
-	// The entry keeps the rebuild of another manifest from taking these packs. No orphan is deleted while that one is unread, so erasure is no later.
-	for _, other := range slices.Collect(e.Entries.Entries(packmeta.TierManifest, packmeta.TierManifest)) {
-		if hasCommonTimeRange(manifest, other) && !policy.planManifest(other).isDestroyed && e.Rewriter.IsLost(ctx, other) {
-			return rewriteErr
-		}
-	}
 	e.Logger.Warn("deleting the entry of a lost manifest whose files have all expired", "object", manifest.Object)
 	return e.Swapper.Commit(ctx, func(builder *swap.Builder) error {
 		for item := range manifest.Segments {
 			_ = builder.RemoveItem(manifest.Object, item) || builder.PurgeItem(manifest.Object, item)
 		}
 		return nil
-	})
-}
-
-func hasCommonTimeRange(first, second packmeta.Entry) bool {
-	return slices.ContainsFunc(first.Segments, func(a packmeta.Segment) bool {
-		return slices.ContainsFunc(second.Segments, func(b packmeta.Segment) bool { return a.MinTime <= b.MaxTime && b.MinTime <= a.MaxTime })
 	})
 }

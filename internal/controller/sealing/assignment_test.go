@@ -74,13 +74,3 @@ func TestKnownBugLostManifestOfManySmallTenantsIsNotRebuilt(t *testing.T) {
 	_, err := assignSections(lost, packs)
 	knownbugs.ReportResult(t, err != nil, "the assignment of %d packs of 100 tenants has the error %v", packCount, err)
 }
-
-func TestKnownBugOrphanWithTheNumbersOfALostPackIsAssigned(t *testing.T) {
-	lost, packs := newLostManifest(t, rand.New(rand.NewPCG(1, 2)), 1, 1, 1<<20)
-	orphan := packs[0][0] // A file does not name its tenant.
-	if knownbugs.IsControl() {
-		orphan.Size++
-	}
-	_, err := assignSections(lost, [][]segment.Info{{orphan}})
-	knownbugs.ReportResult(t, err == nil, "the assignment of another tenant's orphan has the error %v", err)
-}

@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,38 +44,27 @@ type packContents struct {
 }
 
 // RebuildManifests implements [maintenance.References].
-func (r References) RebuildManifests(ctx context.Context, seemsIntact func(object string) bool, unreferenced []maintenance.ListedObject) (rebuiltCount int, err error) {
+func (r References) RebuildManifests(ctx context.Context, seemsIntact func(object string) bool) (rebuiltCount int, err error) {
 	objects, err := r.Loader.LoadObjects(ctx)
 	if err != nil {
 		return 0, err
 	}
-	// Every search precedes the first swap, since each manifest's result depends on the packs that the others may have.
-	var plans []rebuildPlan
+	var errs []error
 	filesByObject := map[string][]segment.Info{}
 	for lost := range objects.Entries(packmeta.TierManifest, packmeta.TierManifest) {
-		isUnread := objects.IsUnreadable(lost.Object)
-		isLost := (isUnread || !seemsIntact(lost.Object)) && r.Rewriter.IsLost(ctx, lost)
-		if !isLost && !isUnread {
+		// Only an earlier read proves which packs it had. An unreferenced pack with the right numbers may be another tenant's.
+		if objects.IsUnreadable(lost.Object) || seemsIntact(lost.Object) || !r.Rewriter.IsLost(ctx, lost) {
 			continue
 		}
-		plan := rebuildPlan{manifest: lost, isLost: isLost}
-		if plan.packs, err = r.Rewriter.readContents(ctx, lost, listCandidates(objects, lost, unreferenced), filesByObject); err != nil {
-			return 0, fmt.Errorf("read the possible packs of manifest %s: %w", lost.Object, err)
-		}
-		plan.assignPacks()
-		plans = append(plans, plan)
-	}
-	var errs []error
-	for _, plan := range plans {
-		if !plan.isLost {
-			continue
-		}
-		err := cmp.Or(plan.err, plan.checkExclusive(plans), checkDeletions(objects, plan.manifest))
+		packs, err := r.Rewriter.readContents(ctx, lost, listSealedPacks(objects, lost), filesByObject)
 		if err == nil {
-			err = r.Rewriter.rebuildManifest(ctx, plan)
+			err = checkDeletions(objects, lost)
+		}
+		if err == nil {
+			err = r.Rewriter.rebuildManifest(ctx, lost, packs)
 		}
 		if err != nil {
-			errs = append(errs, fmt.Errorf("rebuild the lost manifest %s: %w", plan.manifest.Object, err))
+			errs = append(errs, fmt.Errorf("rebuild the lost manifest %s: %w", lost.Object, err))
 		} else {
 			rebuiltCount++
 		}
@@ -84,55 +72,9 @@ func (r References) RebuildManifests(ctx context.Context, seemsIntact func(objec
 	return rebuiltCount, errors.Join(errs...)
 }
 
-// rebuildPlan is the search for the packs of a manifest that is lost, or that this term has not read.
-type rebuildPlan struct {
-	manifest packmeta.Entry
-	isLost   bool
-	// packs are those that manifest may have. assignment is the result of [assignSections] for them, unless err is set.
-	packs      []packContents
-	assignment [][]int
-	err        error
-}
-
-func (p *rebuildPlan) assignPacks() {
-	files := make([][]segment.Info, len(p.packs))
-	for index := range p.packs {
-		files[index] = p.packs[index].files
-	}
-	p.assignment, p.err = assignSections(p.manifest, files)
-}
-
-// mayHavePack reports whether the manifest may have p.packs[index]. Without an assignment, that holds for each.
-func (p *rebuildPlan) mayHavePack(index int) bool {
-	return p.err != nil || len(p.assignment[index]) > 0
-}
-
-// checkExclusive fails if the manifest of another of plans may have a pack of p. If a pack of p is lost, the only assignment can have an equal one of another tenant.
-func (p *rebuildPlan) checkExclusive(plans []rebuildPlan) error {
-	isAssigned := map[string]bool{}
-	for index, pack := range p.packs {
-		isAssigned[pack.Name] = p.mayHavePack(index)
-	}
-	for _, other := range plans {
-		for index, pack := range other.packs {
-			if other.manifest.Object != p.manifest.Object && other.mayHavePack(index) && isAssigned[pack.Name] {
-				return fmt.Errorf("pack %s may belong to the unreadable manifest %s", pack.Name, other.manifest.Object)
-			}
-		}
-	}
-	return nil
-}
-
-// listCandidates returns objects that include the packs of lost.
-func listCandidates(objects *manifest.ObjectSet, lost packmeta.Entry, unreferenced []maintenance.ListedObject) (candidates []maintenance.ListedObject) {
-	if objects.IsUnreadable(lost.Object) {
-		return slices.DeleteFunc(slices.Clone(unreferenced), func(object maintenance.ListedObject) bool {
-			lease, err := packmeta.ParseObjectLease(object.Name)
-			_, hasEntry := objects.GetEntry(object.Name)
-			return err != nil || hasEntry || lease > lost.Revision // A lease's ID is the revision that granted it.
-		})
-	}
-	for entry := range objects.Entries(packmeta.TierFinal, packmeta.TierFinal) { // This term has read the manifest before its loss.
+// listSealedPacks returns the packs of lost, which this term has read before its loss.
+func listSealedPacks(objects *manifest.ObjectSet, lost packmeta.Entry) (candidates []maintenance.ListedObject) {
+	for entry := range objects.Entries(packmeta.TierFinal, packmeta.TierFinal) {
 		if owner, _ := objects.FindManifest(entry.Object); owner.Pack != nil && owner.Object == lost.Object {
 			candidates = append(candidates, maintenance.ListedObject{Object: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Size: entry.Size})
 		}
@@ -140,7 +82,7 @@ func listCandidates(objects *manifest.ObjectSet, lost packmeta.Entry, unreferenc
 	return candidates
 }
 
-// readContents returns those of candidates that consist of files that each fit a section of lost. It caches their files in filesByObject.
+// readContents returns those of candidates that consist of files in the time range of lost. It caches their files in filesByObject.
 func (r *Rewriter) readContents(ctx context.Context, lost packmeta.Entry, candidates []maintenance.ListedObject, filesByObject map[string][]segment.Info,
 ) (packs []packContents, err error) {
 	for _, candidate := range candidates {
@@ -152,12 +94,7 @@ func (r *Rewriter) readContents(ctx context.Context, lost packmeta.Entry, candid
 			}
 		}
 		isOutside := func(file segment.Info) bool {
-			for item := range lost.Segments {
-				if summary := &lost.Segments[item]; isInTimeRange(&file, summary) && file.RowCount <= summary.RowCount && file.Size <= lost.Manifest.Sections[item].ByteCount {
-					return false
-				}
-			}
-			return true
+			return !slices.ContainsFunc(lost.Segments, func(summary packmeta.Segment) bool { return isInTimeRange(&file, &summary) })
 		}
 		if filesByObject[candidate.Name] = files; len(files) > 0 && !slices.ContainsFunc(files, isOutside) {
 			packs = append(packs, packContents{candidate, files})
@@ -184,12 +121,19 @@ func checkDeletions(objects *manifest.ObjectSet, lost packmeta.Entry) error {
 	return nil
 }
 
-// rebuildManifest replaces the manifest of plan by one of the assigned packs. Each file gets the revisions of its whole section, so it
+// rebuildManifest replaces lost by a manifest of those of packs that it had. Each file gets the revisions of its whole section, so it
 // may expire later than it would have, and never earlier.
-func (r *Rewriter) rebuildManifest(ctx context.Context, plan rebuildPlan) error {
-	lost, packs := plan.manifest, plan.packs
+func (r *Rewriter) rebuildManifest(ctx context.Context, lost packmeta.Entry, packs []packContents) error {
+	files := make([][]segment.Info, len(packs))
+	for index := range packs {
+		files[index] = packs[index].files
+	}
+	assignment, err := assignSections(lost, files)
+	if err != nil {
+		return err
+	}
 	var entries []packmeta.Entry
-	for index, sections := range plan.assignment {
+	for index, sections := range assignment {
 		if len(sections) > 0 {
 			entry, err := r.buildEntry(ctx, lost, packs[index], sections)
 			if entries = append(entries, entry); err != nil {

@@ -1,6 +1,7 @@
 package sealing_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,9 @@ func TestLostManifestTakesNoEqualPackOfAnotherTenant(t *testing.T) {
 	}
 	requireNoRebuild()
 	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), second.Tenant.ID))
-	requireNoRebuild()
+	c.WaitUntil("its entry is dropped", func() bool { return len(listEntries(t, c, packmeta.TierManifest)) == 1 })
+	manifests = slices.DeleteFunc(manifests, func(lost packmeta.Entry) bool { return lost.Segments[0].Tenant == second.Tenant })
+	requireNoRebuild() // The pack of the deleted tenant is now an orphan.
 	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), first.Tenant.ID))
 	c.WaitUntil("both entries are dropped", func() bool { return len(listEntries(t, c, packmeta.TierManifest)) == 0 })
 }
