@@ -13,7 +13,7 @@ import (
 // taskProtocol needs a new value in each release that changes the plan, the partial result or the answer of some statement. A worker
 // compiles the SQL of a task itself, so partial results of two such releases must not be merged. To a coordinator, a worker without
 // the procedures is unreachable, and the task moves to the next one.
-const taskProtocol = "3"
+const taskProtocol = "4"
 
 var (
 	taskProcedure  = rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask" + taskProtocol)

@@ -33,10 +33,12 @@ func TestCoordinatorSendsNoTaskToWorkersOfThePreviousRelease(t *testing.T) {
 	coordinator.Serve(t.Context(), upgraded, worker.New(defaultConfig, storage.Store, upgraded.Logger, upgraded.Metrics), storage, func() *clusterview.View { return view })
 	for _, n := range nodes[1:] {
 		queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
-		rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask").Handle(n.Mux, func(context.Context, *worker.TaskRequest) (*worker.Result, error) {
-			assert.Fail(t, "a worker of the previous release got a task")
-			return &worker.Result{}, nil
-		})
+		for _, procedure := range []rpc.Procedure[worker.TaskRequest, worker.Result]{"query/RunTask", "query/RunTask3"} { // 0.2.0 and 0.3.0
+			procedure.Handle(n.Mux, func(context.Context, *worker.TaskRequest) (*worker.Result, error) {
+				assert.Fail(t, "a worker of an earlier release got a task", procedure)
+				return &worker.Result{}, nil
+			})
+		}
 	}
 	response, err := queryclient.QueryProcedure.Call(t.Context(), nodetest.Start(t, "gateway", "gateway-0").RPC, upgraded.URL, newRequest(sumSQL))
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -30,7 +31,7 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	// A predicate counts as 0 or 1 beside a number.
 	countsPredicates := isComparison && arguments[0].staticType == function.Boolean &&
 		slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.AsNumber().IsNumber() })
-	if isComparison && definition.Result == function.Boolean && name != "has_value" && mayComparePredicateWithNumber(arguments) {
+	if isComparison && definition.Result == function.Boolean && name != "has_value" && b.mayComparePredicateWithNumber(arguments) {
 		for index, argument := range arguments {
 			arguments[index] = b.newCall("boolean to integer", argument.offset, argument)
 		}
@@ -65,11 +66,12 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 }
 
 // mayComparePredicateWithNumber reports whether a comparison of operands[0] with the others has a predicate on one side, and on the
-// other a value that only the row shows to be a number or a boolean.
-func mayComparePredicateWithNumber(operands []*Expression) bool {
+// other a value that only the row shows to be a number or a boolean. A condition of search.Version1, such as a stored deletion's, keeps
+// the meaning that the previous release gives it.
+func (b *binder) mayComparePredicateWithNumber(operands []*Expression) bool {
 	isPredicate := func(e *Expression) bool { return e.Operation != Constant && e.staticType == function.Boolean }
 	mayBeNumber := func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Boolean }
-	return !findKnownType(operands).IsTemporal() &&
+	return b.request.SearchVersion >= search.Version2 && !findKnownType(operands).IsTemporal() &&
 		(isPredicate(operands[0]) && slices.ContainsFunc(operands[1:], mayBeNumber) || mayBeNumber(operands[0]) && slices.ContainsFunc(operands[1:], isPredicate))
 }
 
