@@ -52,13 +52,21 @@ func (s *Server) serveRequest(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close") // On HTTP/2, net/http sends GOAWAY instead.
 	} else if !ingestapi.IsIngestPath(r.URL.Path) {
 		s.drain.callCount.Add(1)
-		defer s.drain.callCount.Add(-1)
+		defer s.endCall(r)
 	}
 	if s.refuseAdminRequest(w, r) {
 		return
 	}
 	s.mux.ServeHTTP(w, r)
 	httpapi.DiscardBodyAfterReply(w, r)
+}
+
+// endCall removes a request from callCount. An export that ends during a stop stays in it, and so keeps the listener open for all
+// of Config.DrainTimeout: its client may still be reading megabytes from buffers that the gateway cannot observe.
+func (s *Server) endCall(r *http.Request) {
+	if r.URL.Path != "/v1/export" || s.drain.stoppingSince.Load() == 0 {
+		s.drain.callCount.Add(-1)
+	}
 }
 
 // shutDown completes the drain, and gives the requests in flight Config.DrainTimeout. REQUIRES: stoppingSince is set.
