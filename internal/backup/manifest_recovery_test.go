@@ -19,15 +19,19 @@ import (
 
 // The file is older than every retained backup. Since then one manifest was merged and collected, and another has lost an expired pack.
 func TestRestoreOfAnOldFileKeepsTheSealedPacksThatStillExist(t *testing.T) {
-	testRestoreOfAnOldFile(t, false)
+	testRestoreOfAnOldFile(t, func(_, fileRevision int64) int64 { return fileRevision + 2 })
 }
 
 // The controller uses one upload lease for a minute, so the later manifest can have a lease from before the file's revision.
 func TestRestoreOfAnOldFileFindsALaterManifestWithAnEarlierLease(t *testing.T) {
-	testRestoreOfAnOldFile(t, true)
+	testRestoreOfAnOldFile(t, func(knownLease, _ int64) int64 { return knownLease })
 }
 
-func testRestoreOfAnOldFile(t *testing.T, isLeaseReused bool) {
+func TestRestoreOfAnOldFileFindsALaterManifestWithALeaseThatTheFileLacks(t *testing.T) {
+	testRestoreOfAnOldFile(t, func(knownLease, _ int64) int64 { return knownLease - 1 })
+}
+
+func testRestoreOfAnOldFile(t *testing.T, selectLaterLease func(knownLease, fileRevision int64) int64) {
 	t.Parallel()
 	ctx, config := t.Context(), metastoretest.StartServer(t)
 	client := metastoretest.Connect(t, config)
@@ -73,11 +77,7 @@ func testRestoreOfAnOldFile(t *testing.T, isLeaseReused bool) {
 
 	later := newEntry(revision+1, "a")
 	later.Segments[0].OldestRevision, later.Segments[0].NewestRevision = 2, 2 // It is a copy of older rows.
-	laterLease := revision + 2
-	if isLeaseReused {
-		laterLease = lease.ID - 1 // No manifest of the file has it.
-	}
-	seal(packmeta.NewObjectName(laterLease), first, shared, kept, later)
+	seal(packmeta.NewObjectName(selectLaterLease(lease.ID, revision)), first, shared, kept, later)
 	for _, pack := range []*packmeta.Pack{merged, expired.Pack} {
 		require.NoError(t, finisher.Store.Delete(ctx, pack.Object, pack.Locations...))
 	}

@@ -47,10 +47,20 @@ func hasRepeatedQuery(t *testing.T, cluster *devclustertest.Cluster, worker devc
 	return !strings.Contains(string(metrics), "\nzorvane_query_repeats_total 0\n")
 }
 
+// A gateway repeats a query only on another worker, so with one worker, the query is checked exactly.
 func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	t.Parallel()
+	checkTenantLifecycle(t, "1")
+}
+
+func TestTenantIsBilledOnceBySeveralQueryWorkers(t *testing.T) {
+	t.Parallel()
+	checkTenantLifecycle(t, "3")
+}
+
+func checkTenantLifecycle(t *testing.T, workerCount string) {
 	// With this sweep interval, only a forced compaction and a stopping query worker update the usage.
-	cluster := devclustertest.Start(t, devclustertest.Options{Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
+	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--query-workers", workerCount}, Environment: []string{"ZORVANE_SWEEP_INTERVAL=1h"}})
 	ctx, urls := t.Context(), cluster.GetGatewayURLs()[:1]
 	admin := client.New(client.Config{URLs: urls, Token: devclustertest.AdminToken})
 	key := cluster.CreateTenant("acme", map[string]any{"event_id_field": "id"})
@@ -97,7 +107,7 @@ func TestTenantIsBilledSuspendedAndDeleted(t *testing.T) {
 	_, err = once.Query(ctx, api.QueryRequest{SQL: "SELECT FROM"})
 	require.Equal(t, http.StatusBadRequest, client.GetStatus(err))
 	workers := cluster.ListNodes("query-worker")
-	isRepeated := slices.ContainsFunc(workers, func(worker devcluster.Node) bool { return hasRepeatedQuery(t, cluster, worker) })
+	isRepeated := len(workers) > 1 && slices.ContainsFunc(workers, func(worker devcluster.Node) bool { return hasRepeatedQuery(t, cluster, worker) })
 	for _, worker := range workers {
 		cluster.SignalNode(worker.Name, syscall.SIGTERM)
 	}

@@ -70,7 +70,7 @@ func (b *billedClient) sendAndQuery(h *harness) {
 	previousRepeatCount := h.countRepeatedQueries()
 	response, err := b.Query(h.t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM logs WHERE message = 'second'", ReadOptions: api.ReadOptions{WaitForIngest: true}})
 	require.NoError(h.t, err)
-	if h.countRepeatedQueries() > previousRepeatCount {
+	if len(h.listNames("query-worker")) > 1 && h.countRepeatedQueries() > previousRepeatCount {
 		b.repeatedCount++
 	}
 	b.expected.Events, b.expected.IngestedBytes = b.expected.Events+2, b.expected.IngestedBytes+int64(len(body))
@@ -95,8 +95,17 @@ func (b *billedClient) checkUsage(ctx context.Context) error {
 	return err
 }
 
+// A gateway repeats a query only on another worker, so with one worker, every sum is checked exactly.
 func TestUsageIsExactThroughFailoversAndARestore(t *testing.T) {
-	h := startHarness(t, options{tenantCount: 3})
+	checkUsageThroughFailovers(t, "1")
+}
+
+func TestUsageOfSeveralQueryWorkersSurvivesFailoversAndARestore(t *testing.T) {
+	checkUsageThroughFailovers(t, "3")
+}
+
+func checkUsageThroughFailovers(t *testing.T, workerCount string) {
+	h := startHarness(t, options{tenantCount: 3, arguments: []string{"--query-workers", workerCount}})
 	billed := &billedClient{Client: h.Admin.WithToken(h.CreateTenant("billed", nil))}
 	catalogs, backupName := h.listNames("catalog"), h.runMetastoreAdmin("backup")
 	h.startLoad()

@@ -126,6 +126,28 @@ func TestStateStaysWithinItsLimitsAndKeepsTheFiringInstances(t *testing.T) {
 	}
 }
 
+// A rule applies results only while its state is not overfull, which leaves room for the marks of deliveries.
+func TestDeliveriesOfTheLargestStateThatIsNotOverfullDropNothing(t *testing.T) {
+	for _, labelBytes := range []int{1, 2 * maxTextBytes} {
+		rule, state, now := newTestRule(), State{}, getWindowEnd(0)
+		state.adoptRule(rule, time.Time{})
+		for index, next := 0, state.clone(); !next.isOverfull(now); index++ {
+			state = next.clone()
+			var services []string
+			for number := range 10 {
+				services = append(services, fmt.Sprint(index, "-", number, strings.Repeat("<", labelBytes)))
+			}
+			next.applyResult(rule, newTestResult(rule, 1, services...), getWindowEnd(index), 0)
+		}
+		require.Positive(t, state.countBacklog(now))
+		for deliverNext(&state, nil, time.Time{}) != nil {
+			state.trim(now)
+			require.Less(t, len(state.encode()), metastore.AlertStateKind.MaxBytes)
+		}
+		require.Zero(t, state.droppedCount)
+	}
+}
+
 // The ends of windows are before the time of the save for as long as the rule's delay, or if the saving gateway's clock was ahead.
 func TestPendingTimeCountsWindowsThatEndBeforeTheRuleWasSaved(t *testing.T) {
 	rule, state := newTestRule(), State{}
@@ -188,8 +210,25 @@ func TestDeletionOfEventsErasesTheirLabels(t *testing.T) {
 	require.Equal(t, []string{"secret-unsent resolved"}, deliverNext(&state, nil, time.Time{}))
 	state.eraseDeletedData(2, getWindowEnd(3), time.Hour)
 	require.NotContains(t, string(state.encode()), "secret")
+	for _, original := range newTestResult(rule, 1, "secret-old", "secret-sent", "secret-unsent").rows {
+		require.NotContains(t, string(state.encode()), original.fingerprint)
+	}
 	require.Len(t, state.Instances, 4)
 	require.Equal(t, "kept", state.DescribeInstances(rule, reader, nil, time.Time{}, api.AlertResolved)[0].Labels["service"])
+}
+
+func TestDeletionErasesASilencedInstanceThatWasNeverSent(t *testing.T) {
+	rule, state := newTestRule(), State{}
+	state.adoptRule(rule, time.Time{})
+	firing := newTestResult(rule, 1, "secret-silenced")
+	state.applyResult(rule, firing, getWindowEnd(0), 0)
+	state.applyResult(rule, newTestResult(rule, 1), getWindowEnd(1), 0)
+	silences := []Silence{{Silence: api.Silence{Matchers: map[string]string{nameLabel: "errors"}, EndsAt: getWindowEnd(9)}}}
+	require.Equal(t, []string{fmt.Sprint("secret-silenced ", deliverySilenced)}, deliverNext(&state, silences, getWindowEnd(2)))
+	state.eraseDeletedData(2, getWindowEnd(2), time.Hour)
+	require.NotContains(t, string(state.encode()), "secret")
+	require.NotContains(t, string(state.encode()), firing.rows[0].fingerprint)
+	require.Empty(t, deliverNext(&state, nil, getWindowEnd(10)))
 }
 
 func TestInstancesOfATableReachNoKeyWithoutIt(t *testing.T) {

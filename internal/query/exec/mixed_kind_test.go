@@ -2,6 +2,10 @@ package exec_test
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/query/search"
 )
 
 func TestExtractedTextTakesTheKindOfEachOperand(t *testing.T) {
@@ -128,6 +132,16 @@ func TestOrderedAggregateSelectsByEveryByteOfItsKey(t *testing.T) {
 		check := newChecker(t, events...)
 		check("SELECT first(name ORDER BY n), first(name ORDER BY n DESC), any_value(name ORDER BY n DESC), last(name ORDER BY n) FROM logs", `[["a","ab","ab","c"]]`)
 		check("SELECT first(name ORDER BY name DESC), last(name ORDER BY name DESC), last(name ORDER BY n NULLS FIRST) FROM logs WHERE n > 0", `[["ab","a","ab"]]`)
+	}
+}
+
+func TestSearchOfVersion1MatchesAPartOfANameThatStartsLikeAVersion(t *testing.T) {
+	t.Parallel()
+	rows := []fields{{"v": "v2.1.orders.created"}, {"v": "v1.28.3-eks-4f47"}, {"message": "a=1 v=v2.1.orders.created"}, {"version": "v1.example.com"}}
+	for source, expected := range map[string]string{
+		"v:orders": "0 2", "v:v2.1": "0 2", "v=v2.1": "0 2", "v:eks": "1", "v:v1.28": "", "v:v1.28*": "1", "v:v1.28.3-eks-4f47": "1", "version:example": "3",
+	} {
+		require.Equal(t, expected, findMatches(t, search.Version1, formatSearchCall(source), rows...), source)
 	}
 }
 
