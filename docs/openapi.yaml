@@ -1763,7 +1763,7 @@ components:
         where: {type: string}
         search: {type: string}
         start: {type: string, format: date-time}
-        end: {type: string, format: date-time, description: The default is the time of the request.}
+        end: {type: string, format: date-time, description: "Without it, the range has no end, and includes events with future times."}
         dry_run: {type: boolean}
         reference: {type: string, maxLength: 200, description: "Kept with the deletion, such as the number of a ticket."}
     Deletion:

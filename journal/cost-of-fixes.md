@@ -113,3 +113,19 @@ competed with it for three cores. The first dashboard takes about 9 ms more, for
 
 Memory was read 45 s after the first creation, without a forced garbage collection, so it is an upper bound. No gateway had a key at that time. We attribute their difference to garbage from the creations, which ended
 later in the runs with keys, but did not confirm that.
+
+## After 0.3.0
+
+`03c4b5ae` against `a7970bb3`, on the same kind of VM, with `--rate 800000 --dashboards 100 --duration 20s`, and `--query-runs 3 --query-duration 200ms`:
+
+| measure | before | after |
+|---|---|---|
+| Server CPU, s per million events | 6.47, 6.24, 5.72 | 6.84, 6.11, 5.12 |
+| Of that, the gateways | 2.57, 2.42, 2.36 | 2.73, 2.48, 2.10 |
+| Ingest p99, ms | 45.6, 46.6, 45.3 | 64.8, 41.8, 39.3 |
+| Freshness p99, s | 3.06, 2.78, 2.84 | 3.02, 2.83, 2.53 |
+| Panel p99, ms | 137, 122, 128 | 140, 140, 99 |
+| Warm queries, geometric mean of CPU, ms | 32.8, 22.9, 17.7 | 21.0, 26.2, 18.1 |
+| CPU time that the host withheld, s | 78, 56, 26 | 141, 41, 0 |
+
+The ranges overlap for each measure, and follow the withheld time, so a cost of 10% would not show. The workload has no rules, deletions or late retries, where most of these fixes run.
