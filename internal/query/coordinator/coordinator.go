@@ -151,7 +151,7 @@ func (c *Coordinator) runQuery(
 	defer func() { progress.addCPUTime(query.TakeCPUTime()) }()
 	held := heldPlan{query: query}
 	defer held.release()
-	compiled, err := held.compile(ctx, request.Query)
+	compiled, err := held.compileWithRetries(ctx, request.Query, retries, progress)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func (c *Coordinator) runQuery(
 			request = new(*request)
 			request.Query.IgnoresInputOrder = true
 			var compileErr error
-			if compiled, compileErr = held.compile(ctx, request.Query); compileErr != nil {
+			if compiled, compileErr = held.compileWithRetries(ctx, request.Query, retries, progress); compileErr != nil {
 				return nil, compileErr
 			}
 		case isMemoryError(err) && lostWorkers != nil:

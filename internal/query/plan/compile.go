@@ -58,6 +58,15 @@ func Compile(request Request) (*Plan, error) {
 	return p, nil
 }
 
+// SplitStage returns a request and an index in the Stages of its plan that together give the plan of r. The index is 0, and the request
+// is r, if Compile modifies the selected stage.
+func (r Request) SplitStage() (_ Request, stage int) {
+	if r.SortBound == nil && !r.FindsSortBound && r.WarningScan == nil && len(r.Grid) == 0 {
+		stage, r.Stage = r.Stage, 0
+	}
+	return r, stage
+}
+
 // ConvertError turns the byte offset of an *sql.Error into a 1-based character position, a line and a column.
 func ConvertError(source string, err error) error {
 	mistake, ok := errors.AsType[*sql.Error](err)

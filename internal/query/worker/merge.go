@@ -80,7 +80,7 @@ func (w *Worker) RunMerge(ctx context.Context, request *MergeRequest, fetch Fetc
 func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch FetchFunc) (_ *Result, err error) {
 	ctx, finishWatch := q.WatchPreemption(ctx)
 	defer finishWatch(&err)
-	p, releasePlan, err := q.Compile(ctx, request.Query)
+	p, releasePlan, err := q.compileShared(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (q *Query) runMerge(ctx context.Context, request *MergeRequest, fetch Fetch
 		for _, stage := range p.Input.ListStages() {
 			stageRequest := request.Query
 			stageRequest.Stage, stageRequest.WarningScan = stage, nil
-			stagePlan, releaseStagePlan, err := q.Compile(ctx, stageRequest)
+			stagePlan, releaseStagePlan, err := q.compileShared(ctx, stageRequest)
 			if err != nil {
 				return nil, err
 			}

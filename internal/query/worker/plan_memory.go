@@ -15,6 +15,12 @@ const planShareDivisor = 4
 // CPU time of the tenant's running queries.
 const listPlanBytesPerSQLByte = 50
 
+// PlanShareError wraps the CodeMemoryExhausted error of a tenant whose own plans fill its share, whatever the pool has free.
+type PlanShareError struct{ error }
+
+// Unwrap returns the *apierror.Error.
+func (e PlanShareError) Unwrap() error { return e.error }
+
 // heldPlans is the part of a tenant's memory that its plans take. The mutex of the pool guards it.
 type heldPlans struct {
 	byteCount       int64
@@ -81,7 +87,7 @@ func (p *memoryPool) checkPlanShare(owner *tenantMemory, byteCount int64) error 
 // checkPlanShareLocked fails if byteCount does not fit beside the other plans of owner.
 func (p *memoryPool) checkPlanShareLocked(owner *tenantMemory, byteCount int64) error {
 	if heldBytes, limit := owner.plans.byteCount, p.capacity/planShareDivisor; heldBytes > 0 && heldBytes+byteCount > limit {
-		return apierror.New(apierror.Throttled, CodeMemoryExhausted, "the tenant's compiled statements use %d bytes of a query worker, and the limit is %d", heldBytes, limit)
+		return PlanShareError{apierror.New(apierror.Throttled, CodeMemoryExhausted, "the tenant's compiled statements use %d bytes of a query worker, and the limit is %d", heldBytes, limit)}
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type Query struct {
 	tenantReadJob                *fairqueue.Job
 	rank                         *queryRank
 	memory                       queryMemory
+	plans                        sharedPlans
 	// isRefresh is set once the query is known to be a refresh.
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.

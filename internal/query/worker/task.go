@@ -121,7 +121,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	ctx, finishWatch := query.WatchPreemption(ctx)
 	defer finishWatch(&err)
 	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
-	p, releasePlan, err := query.Compile(ctx, request.Query)
+	p, releasePlan, err := query.compileShared(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
