@@ -43,6 +43,16 @@ func testFollowedCount(t *testing.T, cluster *devclustertest.Cluster) {
 		s.waitForCount(".event", 215)
 		requireOneCount(t, "265 events", 265)
 	})
+	s.runCase("shortcut before a closed dialog is removed", func(t *testing.T) {
+		s.loadRoute("search?q=job&from=1h")
+		s.waitForCount(".results[aria-busy=false]", 1)
+		s.clickText(".toolbar button", "Export")
+		require.True(t, evaluateJS[bool](s.page, `{
+			document.querySelector('dialog').close();
+			const event = new KeyboardEvent('keydown', {key: 'r', bubbles: true, cancelable: true});
+			document.activeElement.dispatchEvent(event);
+			event.defaultPrevented }`))
+	})
 	s.runCase("only a delayed event", func(t *testing.T) {
 		s.loadRoute("search?q=task&from=1h&follow=1")
 		s.waitForText(".status-line .badge", "live")

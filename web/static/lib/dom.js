@@ -159,7 +159,9 @@ export function bindShortcuts(actions, signal) {
   function handleKey(event) {
     if (event.ctrlKey || event.metaKey || event.altKey || !Object.hasOwn(actions, event.key)) return;
     const ignoredTargets = `input, textarea, select, dialog${event.key === 'Enter' ? ', button, a' : ''}`;
-    if (event.target instanceof Element && event.target.closest(ignoredTargets)) return;
+    // A closed dialog can keep the focus until its close event removes it.
+    const target = event.target;
+    if (target instanceof Element && target.closest(ignoredTargets) && !target.closest('dialog:not([open])')) return;
     event.preventDefault();
     actions[event.key]();
   }
