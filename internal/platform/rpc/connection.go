@@ -27,6 +27,13 @@ type connection struct {
 	lastUseTime time.Time
 	// hasDialFailed is set by a call that failed to connect. gRPC fails that call before it reports TransientFailure.
 	hasDialFailed atomic.Bool
+	// hasConnected is set by a call that has opened a stream. gRPC allows that before it reports Ready.
+	hasConnected atomic.Bool
+}
+
+func (c *connection) isEstablished() bool {
+	state := c.GetState()
+	return state == connectivity.Ready || state == connectivity.Connecting && c.hasConnected.Load()
 }
 
 // connectionTable holds one gRPC connection per target, so a large reply never delays another procedure's calls.

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 )
 
@@ -26,7 +25,7 @@ func (c *Client) Send(ctx context.Context, request RawRequest, read func(body io
 	if err != nil {
 		return err
 	}
-	wasEstablished := used.GetState() == connectivity.Ready
+	wasEstablished := used.isEstablished()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := used.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, request.Path)
@@ -36,6 +35,7 @@ func (c *Client) Send(ctx context.Context, request RawRequest, read func(body io
 	if err != nil {
 		return err
 	}
+	used.hasConnected.Store(true)
 	_ = stream.SendMsg(request.Body) // The read reports an error.
 	body := &messageReader{stream: stream}
 	var size int64
