@@ -198,3 +198,12 @@ Two unit tests failed once each on overloaded cores. `TestDashboardsFillNeitherT
 `TestZoneIsCutOffAndNodesRestartElsewhere` failed once on overloaded cores: one of three `check-stop` calls after the cut succeeded. The failure did not name the node.
 Each call takes 5 s while the controller is cut off, and they ran in sequence. In that run the next controller was elected about 19 s after the cut, and both dead voters were evicted 4 s later. From then on a metastore member may stop,
 so we infer that the last call was right. The three calls now start together, must still all refuse, and log their times.
+
+## Two races under the race detector
+
+Each failed once in CI, and repeated with 48 copies on 32 cores.
+
+| test | cause | fix |
+|---|---|---|
+| `TestOnlyAnIdempotentRequestIsRepeated`, 377 of 7,200 | gRPC lets calls use a connection before it reports `Ready`, so the next call took it for a new one, and was not repeated | A connection that has opened a stream is established while it reports `Connecting`. 0 of 7,200 |
+| `TestFirstQueryIsSupersededOnlyByOneWithAnotherStart`, 21 of 1,440 | The restarted query and its successor both ask for the lock. The test required that the successor runs the fill, but either is correct | It checks the restart by both queries' ends in simulated time. It fails if no query, or every query, supersedes. 0 of 1,440 |

@@ -240,19 +240,28 @@ func TestFirstQueryIsSupersededOnlyByOneWithAnotherStart(t *testing.T) {
 			delayPackReads(x, time.Second)
 			var group sync.WaitGroup
 			var scannedCounts [2]int64
+			var endTimes [2]time.Duration
+			start := time.Now()
 			for index, request := range []*queryclient.Request{newRequest(sumSQL, 2*time.Hour), newRequest(sumSQL, 2*time.Hour-move)} {
 				request.Query.End = new(time.Now().UnixNano())
 				group.Go(func() {
 					if response, err := x.cluster.Query(x.t.Context(), request); assert.NoError(x.t, err) {
 						assert.Equal(x.t, "[[1000,499500]]", string(response.Result.Rows))
-						scannedCounts[index] = response.Stats.Scan.RowsScanned
+						scannedCounts[index], endTimes[index] = response.Stats.Scan.RowsScanned, time.Since(start)
 					}
 				})
 				time.Sleep(500 * time.Millisecond)
 			}
 			group.Wait()
 			require.EqualValues(x.t, 1000, scannedCounts[0]+scannedCounts[1])
-			require.Equal(x.t, move == 0, scannedCounts[0] > 0)
+			// A superseded query restarts when the second arrives. Both then ask for the lock, and either may run the fill.
+			if move == 0 {
+				require.Equal(x.t, [2]int64{1000, 0}, scannedCounts)
+				require.Equal(x.t, [2]time.Duration{time.Second, time.Second}, endTimes)
+			} else {
+				require.GreaterOrEqual(x.t, endTimes[0], 1500*time.Millisecond, "the first query was not restarted")
+				require.Less(x.t, max(endTimes[0], endTimes[1]), 2*time.Second, "the fill has waited for the first scan")
+			}
 		})
 	}
 }
