@@ -14,27 +14,45 @@ const (
 	maxIDSearchLatency, maxScanLatency = 5000, 60_000
 	// maxIDSearchReads is a target, which a search without a token index misses.
 	maxIDSearchReads = 1000
+	// maxRowsPerNewRow is the gate of the rows that refreshes report. They omit background scans.
+	maxRowsPerNewRow = 10
 )
+
+// splitPeriod returns the consecutive parts of p of length judgedInterval. It omits a last part of up to half of that.
+func splitPeriod(p period) (parts []period) {
+	for start := p.start; p.end.Sub(start) > judgedInterval/2; start = start.Add(judgedInterval) {
+		parts = append(parts, period{start, start.Add(min(judgedInterval, p.end.Sub(start)))})
+	}
+	return parts
+}
 
 // judge returns the gates of every period for the quiet tenants, and those of the spike and the archive.
 func (r *disturbanceRun) judge(quiet []*Tenant) (checks []Check) {
 	addGate := func(name string, value, limit float64) {
 		checks = append(checks, newMaxCheck(name, value, limit).markAsGate())
 	}
+	latenessSamples := listLatenessSamples(quiet)
 	for _, p := range r.periods {
-		var ingest, panels, freshness float64
-		for start := p.start; p.end.Sub(start) > judgedInterval/2; start = start.Add(judgedInterval) {
-			part := r.Summarize(quiet, start, start.Add(min(judgedInterval, p.end.Sub(start))))
-			ingest, panels = max(ingest, part.Ingest.P99), max(panels, part.Panels.P99)
-			if !r.quorumLoss.Load().containsTime(start) {
-				freshness = max(freshness, part.Freshness.P99)
+		var ingest, lateness, panels, freshness float64
+		for _, part := range splitPeriod(p.whole) {
+			ingest = max(ingest, r.Summarize(quiet, part.start, part.end).Ingest.P99)
+			lateness = max(lateness, newDistribution(latenessSamples, getOffset(part.start), getOffset(part.end)).P99)
+		}
+		for _, part := range splitPeriod(p.period) {
+			report := r.Summarize(quiet, part.start, part.end)
+			if panels = max(panels, report.Panels.P99); !r.quorumLoss.Load().containsTime(part.start) {
+				freshness = max(freshness, report.Freshness.P99)
 			}
 		}
-		whole := r.Summarize(quiet, p.start, p.end)
+		whole, queries := r.Summarize(quiet, p.whole.start, p.whole.end), r.Summarize(quiet, p.start, p.end)
 		addGate(p.name+": ingest p99, ms", ingest, promisedIngest)
+		checks = append(checks, newMaxCheck(p.name+": the driver's own lateness p99, ms", lateness, maxDriverLateness))
 		addGate(p.name+": throttled attempts and failed requests", float64(whole.ThrottledAttempts+whole.Ingest.FailureCount), 0)
 		addGate(p.name+": panel p99, ms", panels, maxPanelLatency)
-		addGate(p.name+": failed panels", float64(whole.Panels.FailureCount), 0)
+		addGate(p.name+": failed panels", float64(queries.Panels.FailureCount), 0)
+		if total := panelGroups(queries.PanelGroups).sumWindows(); p.name == calmName && total.NewRows > 0 {
+			addGate(p.name+": rows scanned per new row", float64(total.RowsScanned)/total.NewRows, maxRowsPerNewRow)
+		}
 		if p.name != noQuorum {
 			addGate(p.name+": freshness p99, ms", freshness, promisedFreshness.Seconds()*1e3)
 		}

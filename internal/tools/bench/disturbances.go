@@ -19,7 +19,7 @@ const (
 	spikeRampTime                         = 2 * time.Second
 	// Every failingWriterStride-th writer is killed or paused.
 	failingWriterStride = 3
-	noQuorum            = "no quorum"
+	calmName, noQuorum  = "calm", "no quorum"
 )
 
 // disturbance is one period of the main job with --disturbances.
@@ -41,9 +41,12 @@ type disturbanceRun struct {
 	periods []judgedPeriod
 }
 
+// judgedPeriod is the time in which a disturbance's queries are judged.
 type judgedPeriod struct {
 	period
 	name string
+	// whole also has the seconds in which query workers are replaced. Ingest is judged in it, so these periods have no gaps.
+	whole period
 }
 
 func (d *Driver) newDisturbanceRun(ctx context.Context, target Target, tenants []*Tenant) (*disturbanceRun, error) {
@@ -71,7 +74,7 @@ func (d *Driver) getSpikeRate() float64 { return fullSpikeRate * d.config.Rate /
 // The target of any other cluster has no nodes to signal, so its operator injects the faults at these times.
 func (r *disturbanceRun) listDisturbances() []disturbance {
 	wait := func(context.Context, time.Time) (time.Time, error) { return time.Now(), nil }
-	all := []disturbance{{name: "calm", run: wait}, {name: "three failures", run: r.runThreeFailures}, {name: "new workers", run: r.runNewWorkers}}
+	all := []disturbance{{name: calmName, run: wait}, {name: "three failures", run: r.runThreeFailures}, {name: "new workers", run: r.runNewWorkers}}
 	zone := r.target.selectNodeNames(func(n devcluster.Node) bool { return n.Zone == r.target.Nodes[0].Zone })
 	if len(zone) == 0 || len(zone) < len(r.target.Nodes) {
 		all = append(all, disturbance{name: "zone lost", run: func(ctx context.Context, end time.Time) (time.Time, error) {
@@ -110,7 +113,8 @@ func (r *disturbanceRun) run(ctx context.Context, start time.Time) error {
 			return err
 		}
 		// The panels of the last second may still run when the next disturbance starts.
-		r.periods = append(r.periods, judgedPeriod{period{judgedStart, end.Add(-maxPanelLatency * time.Millisecond)}, current.name})
+		queries := period{judgedStart, end.Add(-maxPanelLatency * time.Millisecond)}
+		r.periods = append(r.periods, judgedPeriod{queries, current.name, period{end.Add(-r.config.Disturbances), end}})
 		retry.Sleep(ctx, time.Until(end))
 	}
 	return ctx.Err()

@@ -135,7 +135,8 @@ func (j *mainJob) buildReport(start time.Time, duration time.Duration) *Report {
 		report.Intervals = append(report.Intervals, interval)
 	}
 	if j.disturbances != nil {
-		report.Checks, report.Time = j.disturbances.judge(tenants), j.buildTimeReport(start, report.Ingest.Count)
+		report.Checks = append(j.judgeFirstLoad(start), j.disturbances.judge(tenants)...)
+		report.Time = j.buildTimeReport(start, report.Ingest.Count)
 	}
 	return report
 }

@@ -100,14 +100,19 @@ func (s *scenarioRun) summarizeBlocks(tenants []*Tenant, blocks []period) *Repor
 	return merged
 }
 
-// listValidPairs returns the indexes of the pairs in which the driver kept its schedule.
-func (s *scenarioRun) listValidPairs() (indexes []int) {
-	var samples []sample
-	for _, t := range s.population {
+// listLatenessSamples returns, for each request of tenants, the time by which the driver was behind its schedule.
+func listLatenessSamples(tenants []*Tenant) (samples []sample) {
+	for _, t := range tenants {
 		for _, r := range t.ListRequests() {
 			samples = append(samples, sample{scheduled: r.scheduled, latency: r.lateness})
 		}
 	}
+	return samples
+}
+
+// listValidPairs returns the indexes of the pairs in which the driver kept its schedule.
+func (s *scenarioRun) listValidPairs() (indexes []int) {
+	samples := listLatenessSamples(s.population)
 	isOnTime := func(block period) bool {
 		return newDistribution(samples, getOffset(block.start), getOffset(block.end)).P99 <= maxDriverLateness
 	}
