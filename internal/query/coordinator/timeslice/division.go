@@ -42,7 +42,7 @@ func (w *Window) startDivision(ctx context.Context, finished *update) {
 	shared.owner.divisionCount++
 	u := &update{
 		Request: finished.Request, store: s, set: started.set, bounds: cell.TimeRange, maxLeafBytes: finished.maxLeafBytes,
-		width: cell.Width, keepsRows: cell.KeepsRows, isFill: true, isDivision: true,
+		width: cell.Width, keepsRows: cell.KeepsRows, isFill: true, isDivision: true, isFallback: finished.isFallback,
 	}
 	// The scanner of finished is still open, so the divisions of a dashboard's panels wait for each other.
 	u.Snapshot, u.scanner = 0, u.OpenScanner()

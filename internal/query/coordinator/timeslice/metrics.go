@@ -11,7 +11,7 @@ import (
 )
 
 type metrics struct {
-	updates, checkpoints               *prometheus.CounterVec
+	updates, checkpoints, scannedRows  *prometheus.CounterVec
 	bypasses, evictions, invalidations prometheus.Counter
 }
 
@@ -28,6 +28,10 @@ func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
 		checkpoints: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_slice_checkpoints_total", Help: "Checkpoints of slices, by operation (read or write) and result (ok or failed).",
 		}, []string{"operation", "result"}),
+		scannedRows: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_slice_rows_scanned_total",
+			Help: "Rows that updates of slices have scanned, by cause (commit, gap, fill, division or compaction) and coordinator (first or fallback). A shared scan counts for each of its queries.",
+		}, []string{"cause", "coordinator"}),
 		bypasses:      newCounter("bypasses", "Repeated queries that were set to scan their whole range, because their slices are too large."),
 		evictions:     newCounter("evictions", "Queries whose slices were evicted from memory."),
 		invalidations: newCounter("invalidations", "Updates that dropped slices after an expiry, a changed retention or a restore."),
@@ -45,4 +49,25 @@ func getResultLabel(err error) string {
 
 func (m *metrics) recordUpdate(kind string, err error) {
 	m.updates.WithLabelValues(kind, getResultLabel(err)).Inc()
+}
+
+// scanCause says why an update scans a job. It is empty for a job that covers gaps.
+type scanCause string
+
+const causeCommit, causeCompaction scanCause = "commit", "compaction"
+
+func (m *metrics) recordScan(u *update, cause scanCause, rowCount int64) {
+	switch {
+	case u.isDivision:
+		cause = "division"
+	case cause == "" && u.isFill:
+		cause = "fill"
+	case cause == "":
+		cause = "gap"
+	}
+	coordinator := "first"
+	if u.isFallback {
+		coordinator = "fallback"
+	}
+	m.scannedRows.WithLabelValues(string(cause), coordinator).Add(float64(rowCount))
 }

@@ -57,7 +57,7 @@ func (u *update) advanceNewestRows(ctx context.Context) (isComplete bool, err er
 				part.Min = max(part.Min, *set.cutoff)
 			}
 			if part.Min <= part.Max {
-				jobs = append(jobs, Job{Grid: plan.Grid{part}, Files: selectFiles(job.Files, plan.Grid{part}, nil)})
+				jobs = append(jobs, Job{Grid: plan.Grid{part}, Files: selectFiles(job.Files, plan.Grid{part}, nil), cause: job.cause})
 			}
 		}
 	}

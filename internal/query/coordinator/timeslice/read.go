@@ -278,7 +278,7 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	s.mutex.Lock()
 	u := &update{
 		Request: request, store: s, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
-		maxLeafBytes: s.getMaxLeafBytesLocked(shared), keptRowLimit: s.getKeptRowLimitLocked(shared), startMove: w.startMove, onFill: onFill,
+		maxLeafBytes: s.getMaxLeafBytesLocked(shared), keptRowLimit: s.getKeptRowLimitLocked(shared), startMove: w.startMove, onFill: onFill, isFallback: shared.owner.isFallback,
 	}
 	isBypassed := time.Now().Before(shared.bypassUntil)
 	s.mutex.Unlock()

@@ -23,6 +23,8 @@ type Job struct {
 	IsFirstStep bool
 	// IsDivision is set if no query waits for the job.
 	IsDivision bool
+
+	cause scanCause
 }
 
 // StepProposal is the step that a fill would take alone.

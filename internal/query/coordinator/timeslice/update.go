@@ -63,6 +63,7 @@ type update struct {
 	// isStepShortened is set if another fill or skipsGaps has chosen the start of the current step.
 	isStepShortened    bool
 	isFill, isDivision bool
+	isFallback         bool
 	hasRunStep         bool
 	ignoresCommits     bool
 	// resolution and listing are those of the last step.
@@ -235,7 +236,7 @@ func (u *update) removeCompactedCells(ctx context.Context, files *snapshotFiles)
 	var jobs []Job
 	for _, snapshot := range set.listSnapshots() {
 		grid := set.selectGrid(snapshot)
-		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(files.Files, grid, func(file *catalogclient.File) bool {
+		jobs = append(jobs, Job{Grid: grid, cause: causeCompaction, Files: selectFiles(files.Files, grid, func(file *catalogclient.File) bool {
 			return file.OldestRevision <= snapshot && file.NewestRevision > snapshot
 		})})
 	}
@@ -264,7 +265,7 @@ func (u *update) planJobs(files *snapshotFiles, gapGrid plan.Grid) (jobs []Job) 
 	for _, snapshot := range set.listSnapshots() {
 		grid := set.selectGrid(snapshot)
 		isNew := func(file *catalogclient.File) bool { return file.OldestRevision > snapshot }
-		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(newFiles, grid, isNew), IsRefresh: files.hasCommits})
+		jobs = append(jobs, Job{Grid: grid, Files: selectFiles(newFiles, grid, isNew), IsRefresh: files.hasCommits, cause: causeCommit})
 	}
 	for _, gap := range gapGrid {
 		set.addSpan(span{GridSpan: gap})
@@ -308,6 +309,7 @@ func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresu
 			outcome := outcomes[0]
 			results[index], u.scanDuration, outcomes = outcome.Slices, max(u.scanDuration, outcome.Duration), outcomes[1:]
 			u.stats.Add(outcome.Stats)
+			u.store.metrics.recordScan(u, job.cause, outcome.Stats.Scan.RowsScanned)
 			u.set.recordFields(outcome.Stats.PresentFields, getFileBounds(job.Files).Intersect(getGridBounds(job.Grid)))
 		}
 	}
