@@ -18,7 +18,7 @@ type commands struct {
 	LoadLogs    loadLogsCommand    `cmd:"" help:"Add the corpus of the incident queries to a tenant, as compacted files."`
 	LoadFiles   loadFilesCommand   `cmd:"" help:"Add generated files to a table of a tenant. No catalog may be running."`
 	LinkObjects linkObjectsCommand `cmd:"" help:"Create the hard links of --links, or of bench --history-events, on one object store."`
-	Record      recordCommand      `cmd:"" help:"Record the counters of this machine, and the metrics and CPU profiles of its nodes."`
+	Record      recordCommand      `cmd:"" help:"Record the counters of this machine, and the metrics and profiles of its nodes."`
 	LoadMonth   loadMonthCommand   `cmd:"" help:"Add the entries of 30 days, or more, at full scale, with small files. No catalog may be running."`
 	LoadIDs     loadIDsCommand     `cmd:"" name:"load-ids" help:"Add files with distinct IDs to a tenant's logs. No catalog may be running."`
 	LookUpIDs   lookUpIDsCommand   `cmd:"" name:"look-up-ids" help:"Time searches for the IDs of load-ids, and for absent ones."`

@@ -24,7 +24,7 @@ var machineFiles = []string{"/proc/stat", "/proc/net/dev", "/proc/diskstats", "/
 type recordCommand struct {
 	Secret          string            `required:"" help:"Cluster secret."`
 	Node            map[string]string `placeholder:"NAME=URL" help:"Internal URL of each node whose metrics are recorded."`
-	ProfiledNode    []string          `help:"Names of the nodes that are also profiled."`
+	ProfiledNode    []string          `help:"Names of the nodes whose CPU and goroutines are also profiled."`
 	OutputDirectory string            `required:"" type:"existingdir" help:"Directory for samples.zst and the profiles."`
 	Interval        time.Duration     `default:"10s" help:"Time between samples."`
 	ProfileInterval time.Duration     `default:"2m" help:"Time between profiles. They start at half of each multiple of it."`
@@ -74,15 +74,22 @@ func writeSample(output io.Writer, source string, text []byte, err error) {
 
 func (c *recordCommand) recordProfiles(ctx context.Context, client *rpc.Client, name string) {
 	for sleepUntilMultiple(ctx, c.ProfileInterval) && retry.Sleep(ctx, c.ProfileInterval/2) {
-		path := filepath.Join(c.OutputDirectory, fmt.Sprintf("%s-%d.pprof", name, time.Now().Unix()))
-		profile, err := fetchBody(ctx, client, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", c.Node[name], profileDuration.Seconds()), 3*profileDuration)
-		if err == nil {
-			err = os.WriteFile(path, profile, 0o600)
-		}
+		prefix := filepath.Join(c.OutputDirectory, fmt.Sprintf("%s-%d", name, time.Now().Unix()))
+		err := errors.Join(
+			saveProfile(ctx, client, c.Node[name]+"/debug/pprof/goroutine", prefix+".goroutines.pprof"),
+			saveProfile(ctx, client, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", c.Node[name], profileDuration.Seconds()), prefix+".pprof"))
 		if err != nil {
 			fmt.Fprintf(os.Stderr, "profile %s: %v\n", name, err)
 		}
 	}
+}
+
+func saveProfile(ctx context.Context, client *rpc.Client, url, path string) error {
+	profile, err := fetchBody(ctx, client, url, 3*profileDuration)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, profile, 0o600)
 }
 
 func sleepUntilMultiple(ctx context.Context, interval time.Duration) bool {
