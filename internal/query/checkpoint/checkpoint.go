@@ -92,6 +92,25 @@ func List(ctx context.Context, store *objstore.Store, prefix string) (map[tenant
 	return groupByTenant(all), nil
 }
 
+// Exists reports whether the first of object's locations to answer within slowListingDelay has it.
+func Exists(ctx context.Context, store *objstore.Store, object Object) bool {
+	ctx, cancel := context.WithTimeout(ctx, slowListingDelay)
+	defer cancel()
+	errs := make(chan error, len(object.Locations))
+	for _, location := range object.Locations {
+		go func() {
+			_, err := store.Stat(ctx, location, object.Name)
+			errs <- err
+		}()
+	}
+	for range object.Locations {
+		if err := <-errs; err == nil || errors.Is(err, objstore.ErrNotFound) {
+			return err == nil
+		}
+	}
+	return false
+}
+
 func listLocation(ctx context.Context, store *objstore.Store, location, prefix string) (objects []Object, err error) {
 	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
 		if object, isValid := ParseName(info.Name); isValid {

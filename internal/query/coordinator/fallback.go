@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 )
 
@@ -12,14 +13,21 @@ const maxFallbackRowCount = 1 << 20
 
 // findPreferredWorker returns the first available worker of the tenant's shard, unless that is this node. Gateways send the tenant's
 // queries here only while that one answers their probes late, or not at all.
-func (e *execution) findPreferredWorker() (_ routing.Node, isFallback bool) {
-	dependencies := &e.coordinator.dependencies
-	shard := dependencies.Router.SelectShard(e.request.Tenant.Ref(), routing.MinShardSize)
+func (c *Coordinator) findPreferredWorker(request *queryclient.Request) (_ routing.Node, isFallback bool) {
+	dependencies := &c.dependencies
+	shard := dependencies.Router.SelectShard(request.Tenant.Ref(), routing.MinShardSize)
 	index := slices.IndexFunc(shard, routing.Node.IsAvailable)
 	if index < 0 || shard[index].Name == dependencies.Name {
 		return routing.Node{}, false
 	}
 	return shard[index], true
+}
+
+// isPreferredWorkerHealthy reports whether request should return to the tenant's first worker, however small it is. A late probe often
+// has its cause in the gateway, or in a pause that has ended, and a refresh here would first load a checkpoint and scan all events since.
+func (c *Coordinator) isPreferredWorkerHealthy(request *queryclient.Request) bool {
+	preferred, isFallback := c.findPreferredWorker(request)
+	return isFallback && request.AcceptsRedirect && c.dependencies.Router.IsHealthy(preferred)
 }
 
 // checkRedirect returns routing.ErrRedirected if the query should not scan rowCount rows here. The tenant's first coordinator
@@ -28,7 +36,7 @@ func (e *execution) checkRedirect(rowCount int64) error {
 	if rowCount <= maxFallbackRowCount || !e.request.AcceptsRedirect {
 		return nil
 	}
-	if preferred, isFallback := e.findPreferredWorker(); isFallback && e.coordinator.dependencies.Router.IsResponding(preferred) {
+	if preferred, isFallback := e.coordinator.findPreferredWorker(e.request); isFallback && e.coordinator.dependencies.Router.IsResponding(preferred) {
 		return routing.ErrRedirected
 	}
 	return nil

@@ -88,6 +88,10 @@ func (q *runningQuery) describe() (api.QueryStatus, *queryclient.PartialResult) 
 
 // Query runs a query. It stops when ctx is cancelled. Meanwhile its tenant can list it, and an operator can cancel it.
 func (c *Coordinator) Query(parent context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
+	if c.isPreferredWorkerHealthy(request) {
+		c.metrics.recordQuery(0, routing.ErrRedirected)
+		return nil, routing.ErrRedirected
+	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	if request.MinSnapshot < request.Tenant.DeletionSnapshot {

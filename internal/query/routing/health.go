@@ -19,10 +19,11 @@ const (
 	roundTripHalfLife = 5 * time.Second
 	// A probe fails after probeTimeout, unless the worker has answered a call meanwhile.
 	probeTimeout = 600 * time.Millisecond
-	// A probe that takes over overdueMargin is slow. A worker is degraded after minSlowProbes of them within degradedPeriod, until
-	// that time has passed without one. One lost packet makes a probe slow, and one pause makes only one slow.
-	minSlowProbes  = 3
-	degradedPeriod = 10 * time.Second
+	// A probe that takes over overdueMargin is slow. One lost packet makes a probe slow, and so does one pause of a busy worker.
+	// A worker is degraded while minSlowProbes of its last recentProbeCount were slow, and for degradedPeriod after the last of them.
+	// It is a share, since a busy worker is probed 20 times a second, and any count alone is reached by its pauses.
+	minSlowProbes, recentProbeCount = 6, 64
+	degradedPeriod                  = 10 * time.Second
 	// unreachablePeriod is how long calls skip a worker after ErrUnreachable. The next probe ends within it.
 	unreachablePeriod = 1500 * time.Millisecond
 )
@@ -38,8 +39,9 @@ var ErrUnreachable = errors.New("the worker's host accepts no connection")
 type nodeHealth struct {
 	// isSuspect is the outcome of the last probe that ended.
 	isSuspect bool
-	// slowProbeEnds holds the ends of the latest slow probes, newest first.
-	slowProbeEnds                   [minSlowProbes]time.Time
+	// slowProbeNumbers holds the probeCount of the latest slow probes, newest first, or 0.
+	probeCount                      int
+	slowProbeNumbers                [minSlowProbes]int
 	degradedUntil, unreachableUntil time.Time
 	// checkedAt is the end of that probe or, unless it failed, of a later successful call.
 	checkedAt time.Time
@@ -65,15 +67,16 @@ func (h *nodeHealth) recordProbe(err error) {
 	now := time.Now()
 	elapsed := now.Sub(h.probeStart)
 	h.isSuspect, h.checkedAt, h.probeDone, h.unreachableUntil = err != nil && !h.checkedAt.After(h.probeStart), now, nil, time.Time{}
-	if err == nil {
+	if h.probeCount++; err == nil {
 		h.roundTrip = max(h.roundTrip, elapsed)
 	}
 	switch {
 	case h.isSuspect && errors.Is(err, ErrUnreachable):
 		h.unreachableUntil = now.Add(unreachablePeriod)
 	case !h.isSuspect && elapsed > overdueMargin:
-		copy(h.slowProbeEnds[1:], h.slowProbeEnds[:])
-		if h.slowProbeEnds[0] = now; h.isDegraded() || now.Sub(h.slowProbeEnds[minSlowProbes-1]) < degradedPeriod {
+		copy(h.slowProbeNumbers[1:], h.slowProbeNumbers[:])
+		h.slowProbeNumbers[0] = h.probeCount
+		if oldest := h.slowProbeNumbers[minSlowProbes-1]; oldest > 0 && h.probeCount-oldest < recentProbeCount {
 			h.degradedUntil = now.Add(degradedPeriod)
 		}
 	}
@@ -156,21 +159,24 @@ func (r *Router) startProbeLocked(node Node, health *nodeHealth) {
 	}()
 }
 
-// startProbe probes the node if that is needed, and does not wait for the outcome.
-func (r *Router) startProbe(node Node) {
+// startProbe probes the node if that is needed. It does not wait for the outcome, and returns a copy of the health before it.
+func (r *Router) startProbe(node Node) nodeHealth {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.startProbeLocked(node, r.getHealthLocked(node))
+	health := r.getHealthLocked(node)
+	r.startProbeLocked(node, health)
+	return *health
 }
 
 // IsResponding reports whether node answers a probe, however late. It does not wait for a node whose last probe has failed.
 func (r *Router) IsResponding(node Node) bool {
-	r.mutex.Lock()
-	health := r.getHealthLocked(node)
-	r.startProbeLocked(node, health)
-	isSuspect := health.isSuspect
-	r.mutex.Unlock()
-	return !isSuspect && r.isResponsive(node, false)
+	return !r.startProbe(node).isSuspect && r.isResponsive(node, false)
+}
+
+// IsHealthy reports whether node is not degraded, and answers a probe before that is overdue.
+func (r *Router) IsHealthy(node Node) bool {
+	health := r.startProbe(node)
+	return !health.isSuspect && !health.isDegraded() && r.isResponsive(node, true)
 }
 
 // isResponsive reports whether a current probe of the node succeeds. With rejectsOverdue, it must also not be overdue.

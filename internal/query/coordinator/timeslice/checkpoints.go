@@ -20,6 +20,9 @@ const (
 	// checkpointInterval is the least time between the checkpoints of a tenant, and fillCheckpointInterval replaces it after a fill.
 	// A catalog lists the commits since then for three minutes.
 	checkpointInterval, fillCheckpointInterval = time.Minute, 5 * time.Second
+	// The shorter interval also applies once the updates since the last checkpoint have read minReplayBytes, and replayFactor times the
+	// size of the windows. The next coordinator would repeat those reads while a client waits.
+	minReplayBytes, replayFactor = 4 << 20, 4
 	// sweepInterval is how often the tenants are checked for a checkpoint that is due.
 	sweepInterval = time.Second
 	// directoryInterval is how often all checkpoints are listed. So the query of a tenant without one waits for no request.
@@ -30,6 +33,8 @@ const (
 	firstDirectoryTimeout = 2 * time.Second
 	// maxCheckpointBytes bounds the windows of one checkpoint, and the stored bytes that a worker reads at once.
 	maxCheckpointBytes = 64 << 20
+	// A checkpoint is read in parallel parts of checkpointPartBytes, each of which takes about a round trip to transfer.
+	checkpointPartBytes = 2 << 20
 	// maxConcurrentWrites bounds the checkpoints that a worker encodes and uploads at once.
 	maxConcurrentWrites = 16
 )
@@ -44,10 +49,19 @@ type checkpointState struct {
 	replaced            []objstore.Object
 	writtenAt           time.Time
 	hasChanged, hasFill bool
+	// replayBytes is what the updates since the last write have read.
+	replayBytes int64
 }
 
 func (c *checkpointState) noteChange(isFill bool) {
 	c.hasChanged, c.hasFill = true, c.hasFill || isFill
+}
+
+func (t *tenantWindows) isCheckpointDue() bool {
+	if t.hasFill || t.replayBytes >= max(minReplayBytes, replayFactor*min(t.size, maxCheckpointBytes)) {
+		return time.Since(t.writtenAt) >= fillCheckpointInterval
+	}
+	return t.hasChanged && time.Since(t.writtenAt) >= checkpointInterval
 }
 
 func (c *checkpointState) addKnownNames(names ...string) {
@@ -105,7 +119,7 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	if unread, exists := s.findUnreadCheckpointLocked(t); exists && t.loaded == nil {
 		t.addKnownNames(unread.Name)
 		t.loaded = make(chan struct{})
-		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner)
+		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner, s.directory[owner.Ref()])
 	}
 	loaded := t.loaded
 	s.mutex.Unlock()
@@ -117,8 +131,8 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 }
 
-func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant) {
-	windows, listed, err := s.readNewestCheckpoint(ctx, owner)
+func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant, listed []checkpoint.Object) {
+	windows, listed, err := s.readNewestCheckpoint(ctx, owner, listed)
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
@@ -153,18 +167,23 @@ func (s *Store) addSavedWindowsLocked(t *tenantWindows, windows []savedWindow) {
 	}
 }
 
-// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. It lists those again,
-// because the directory may name a deleted one, whose read would wait for an unreachable endpoint until the timeout.
-func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant) (windows []savedWindow, _ []checkpoint.Object, err error) {
+// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. listed is from the directory.
+// A write deletes the previous checkpoint, so listed is current while its first element exists. Otherwise the read of that one would
+// wait for an unreachable endpoint until the timeout.
+func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object) (windows []savedWindow, _ []checkpoint.Object, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	groups, err := checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
-	for _, object := range groups[owner.Ref()] {
+	if !checkpoint.Exists(ctx, s.Objects, listed[0]) {
+		var groups map[tenant.Ref][]checkpoint.Object
+		groups, err = checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
+		listed = groups[owner.Ref()]
+	}
+	for _, object := range listed {
 		if windows, err = s.readCheckpoint(ctx, owner, object); err == nil {
 			break
 		}
 	}
-	return windows, groups[owner.Ref()], err
+	return windows, listed, err
 }
 
 // readCheckpoint reads the fastest copy and, if that is corrupt, each in turn.
@@ -178,7 +197,7 @@ func (s *Store) readCheckpoint(ctx context.Context, owner tenant.Tenant, object 
 	data := make([]byte, object.Size)
 	for _, location := range append([]string{""}, object.Locations...) {
 		if location == "" {
-			err = s.Objects.ReadInto(ctx, object.Object, 0, data)
+			err = s.readParts(ctx, object.Object, data)
 		} else {
 			err = s.Objects.ReadCopyInto(ctx, location, object.Name, 0, data)
 		}
@@ -192,6 +211,16 @@ func (s *Store) readCheckpoint(ctx context.Context, owner tenant.Tenant, object 
 	return nil, fmt.Errorf("checkpoint %s: %w", object.Name, err)
 }
 
+func (s *Store) readParts(ctx context.Context, object objstore.Object, data []byte) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for offset := 0; offset < len(data); offset += checkpointPartBytes {
+		group.Go(func() error {
+			return s.Objects.ReadInto(ctx, object, int64(offset), data[offset:min(offset+checkpointPartBytes, len(data))])
+		})
+	}
+	return group.Wait()
+}
+
 // writeCheckpoints writes those that are due, and drops the windows and the tenants that are no longer used.
 func (s *Store) writeCheckpoints(ctx context.Context) {
 	var due []*tenantWindows
@@ -201,9 +230,9 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 		for t.byUse.Len() > 0 && s.isUnusedLocked(t.byUse.Front().Value.(*window)) {
 			s.removeWindowLocked(t.byUse.Front().Value.(*window))
 		}
-		if age := time.Since(t.writtenAt); t.byUse.Len() == 0 && t.loaded == nil {
+		if t.byUse.Len() == 0 && t.loaded == nil {
 			delete(s.tenants, owner)
-		} else if usesCheckpoints && !t.isFallback && t.loaded == nil && (t.hasChanged && age >= checkpointInterval || t.hasFill && age >= fillCheckpointInterval) {
+		} else if usesCheckpoints && !t.isFallback && t.loaded == nil && t.isCheckpointDue() {
 			due = append(due, t)
 		}
 	}
@@ -218,15 +247,15 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 	}
 }
 
-// isUnusedLocked reports whether to drop w. Under memory pressure, that includes an idle window, and one that has had no query since
-// another worker wrote a checkpoint: the tenant's next query would load that in its place.
+// isUnusedLocked reports whether to drop w. That includes a window that has had no query since another worker wrote a checkpoint, since
+// the tenant's next query would load that in its place. Under memory pressure, it includes an idle window.
 func (s *Store) isUnusedLocked(w *window) bool {
 	age := time.Since(w.usedAt)
-	if s.size < s.getPressureThreshold() || len(w.lock) > 0 || age > checkpoint.MaxAge {
+	if len(w.lock) > 0 || age > checkpoint.MaxAge {
 		return age > checkpoint.MaxAge
 	}
 	unread, exists := s.findUnreadCheckpointLocked(w.owner)
-	return age > idleAge || exists && unread.CreatedAt.After(w.usedAt)
+	return exists && unread.CreatedAt.After(w.usedAt) || age > idleAge && s.size >= s.getPressureThreshold()
 }
 
 // findUnreadCheckpointLocked returns the newest checkpoint of t in the directory, unless this worker has read or written it.
@@ -241,7 +270,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	s.mutex.Lock()
 	owner, windows := t.tenant, t.listSavedWindows()
 	name, replaced := checkpoint.NewName(&owner, time.Now()), t.replaced
-	if t.hasChanged, t.hasFill = false, false; len(windows) == 0 {
+	if t.hasChanged, t.hasFill, t.replayBytes = false, false, 0; len(windows) == 0 {
 		s.mutex.Unlock()
 		return nil
 	}

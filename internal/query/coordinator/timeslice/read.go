@@ -307,6 +307,9 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 		if u.stats.FilesScanned > 0 {
 			shared.owner.noteChange(u.isFill || wasSeed && len(u.set.leaves) > 2)
 		}
+		if isComplete {
+			shared.owner.replayBytes += u.stats.Scan.BytesRead
+		}
 		if shared.lastStep = (finishedStep{shared.startedStepCount, u.listing.IsStale}); !isComplete {
 			close(shared.stepped)
 			shared.stepped = make(chan struct{})
