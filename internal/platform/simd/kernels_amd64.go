@@ -28,6 +28,14 @@ func scanCodeVectors(codes []uint32) (count int, next uint32, hasGap bool)
 //go:noescape
 func listSetBitVectors(positions []uint32, bitmap []byte, first uint32, table *[256][8]uint32) (count, positionCount int)
 
+// skipEqualVectors stops before a vector with another element than value.
+//
+//go:noescape
+func skipEqualVectors(values []uint32, value uint32) (count int)
+
+//go:noescape
+func listBelowVectors(indexes, values []uint32, limit uint32, table *[256][8]uint32) (count, indexCount int)
+
 //go:noescape
 func encodeHexVectors(destination, source []byte) (count int)
 

@@ -206,6 +206,57 @@ done:
 	MOVQ R9, positionCount+72(FP)
 	RET
 
+// func skipEqualVectors(values []uint32, value uint32) (count int)
+TEXT ·skipEqualVectors(SB), NOSPLIT, $0-40
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	COUNT_ELEMENTS(8)
+	JZ   done
+	BROADCAST_WORD(value+24(FP), X1, Y1)
+
+loop:
+	VPXOR  (SI)(AX*4), Y1, Y0
+	VPTEST Y0, Y0
+	JNZ    stop
+	REPEAT(8, loop)
+
+stop:
+	VZEROUPPER
+
+done:
+	MOVQ AX, count+32(FP)
+	RET
+
+// func listBelowVectors(indexes, values []uint32, limit uint32, table *[256][8]uint32) (count, indexCount int)
+TEXT ·listBelowVectors(SB), NOSPLIT, $0-80
+	MOVQ  indexes_base+0(FP), DI
+	MOVQ  values_base+24(FP), SI
+	MOVQ  values_len+32(FP), CX
+	MOVQ  table+56(FP), R8
+	XORL  R9, R9
+	COUNT_ELEMENTS(8)
+	MOVQ  CX, count+64(FP)
+	JZ    done
+	BROADCAST_WORD(limit+48(FP), X3, Y3)
+	BROADCAST_WORD($8, X2, Y2)
+	VPXOR Y1, Y1, Y1
+
+loop:
+	VPCMPGTD  (SI)(AX*4), Y3, Y0
+	VMOVMSKPS Y0, DX
+	SHLL      $5, DX
+	VPADDD    (R8)(DX*1), Y1, Y0
+	VMOVDQU   Y0, (DI)(R9*4)
+	POPCNTL   DX, DX
+	ADDQ      DX, R9
+	VPADDD    Y2, Y1, Y1
+	REPEAT(8, loop)
+	VZEROUPPER
+
+done:
+	MOVQ R9, indexCount+72(FP)
+	RET
+
 // func encodeHexVectors(destination, source []byte) (count int)
 TEXT ·encodeHexVectors(SB), NOSPLIT, $0-56
 	MOVQ destination_base+0(FP), DI

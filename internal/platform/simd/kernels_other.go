@@ -12,5 +12,7 @@ func findMaximumVectors([]uint32) (int, uint32)                              { r
 func translateVectors(_, _ []uint32, _ *[8]uint32) int                       { return 0 }
 func scanCodeVectors([]uint32) (int, uint32, bool)                           { return 0, 0, false }
 func listSetBitVectors([]uint32, []byte, uint32, *[256][8]uint32) (int, int) { return 0, 0 }
+func skipEqualVectors([]uint32, uint32) int                                  { return 0 }
+func listBelowVectors(_, _ []uint32, _ uint32, _ *[256][8]uint32) (int, int) { return 0, 0 }
 func encodeHexVectors(_, _ []byte) int                                       { return 0 }
 func decodeHexVectors(_, _ []byte) int                                       { return 0 }

@@ -70,6 +70,27 @@ func CountOrderedCodes(codes []uint32) (usedCount int, isOrdered bool) {
 	return int(next), !hasGap
 }
 
+// CountLeadingEqual returns the number of values at the start that equal the first. REQUIRES: values is not empty.
+func CountLeadingEqual(values []uint32) int {
+	count := skipEqualVectors(values, values[0])
+	for count < len(values) && values[count] == values[0] {
+		count++
+	}
+	return count
+}
+
+// ListIndexesBelow stores the index of each of values that is below limit, and returns their number. It may overwrite all of
+// indexes[:len(values)]. REQUIRES: limit and each value are below 1<<31.
+func ListIndexesBelow(indexes, values []uint32, limit uint32) int {
+	indexes = indexes[:len(values)]
+	index, count := listBelowVectors(indexes, values, limit, &setBitPositions)
+	for ; index < len(values); index++ {
+		indexes[count] = uint32(index)
+		count += int((values[index] - limit) >> 31)
+	}
+	return count
+}
+
 // setBitPositions lists, for each byte value, the positions of its set bits.
 var setBitPositions = func() (table [256][8]uint32) {
 	for value := range table {

@@ -63,13 +63,19 @@ func (c *countAccumulator) truncate(groupCount int) {
 // addCounts adds rowCounts[i] to group groups[i]. If rowCounts is nil, it adds one.
 func (c *countAccumulator) addCounts(groups, rowCounts []uint32) {
 	counts := c.counts
-	if rowCounts == nil {
-		for _, group := range groups {
-			counts[group]++
-		}
-	}
 	for index, count := range rowCounts {
 		counts[groups[index]] += int64(count)
+	}
+	for rowCounts == nil && len(groups) > 0 {
+		length, isRun := vector.MeasurePart(groups)
+		if isRun {
+			counts[groups[0]] += int64(length)
+		} else {
+			for _, group := range groups[:length] {
+				counts[group]++
+			}
+		}
+		groups = groups[length:]
 	}
 }
 
@@ -128,10 +134,40 @@ func (s *numberSum) addWide(high int64, low uint64) {
 }
 
 func (s *numberSum) addCompensated(number float64) {
-	total := s.sum + number
-	added := total - s.sum
-	s.roundingError += (s.sum - (total - added)) + (number - added)
-	s.sum = total
+	s.sum, s.roundingError = addWithError(s.sum, s.roundingError, number)
+}
+
+// addWithError returns sum plus number, and roundingError plus the error of that addition.
+func addWithError(sum, roundingError, number float64) (newSum, newError float64) {
+	total := sum + number
+	added := total - sum
+	return total, roundingError + ((sum - (total - added)) + (number - added))
+}
+
+// addRun adds the entries of codes, and keeps the state in registers meanwhile. argument has LayoutFloats or integers.
+func (s *numberSum) addRun(argument *vector.Vector, codes []uint32) {
+	count, ints, floats := int64(0), argument.Ints, argument.Floats
+	if argument.Layout == vector.LayoutFloats {
+		sum, roundingError := s.sum, s.roundingError
+		for _, code := range codes {
+			if int(code) < len(floats) {
+				sum, roundingError = addWithError(sum, roundingError, floats[code])
+				count++
+			}
+		}
+		s.sum, s.roundingError, s.floatCount = sum, roundingError, s.floatCount+count
+		return
+	}
+	// The halves of MaxFrameRows integers cannot overflow.
+	var highHalves, lowHalves int64
+	for _, code := range codes {
+		if int(code) < len(ints) {
+			highHalves, lowHalves, count = highHalves+ints[code]>>32, lowHalves+int64(uint32(ints[code])), count+1
+		}
+	}
+	s.addWide(highHalves>>32, uint64(highHalves)<<32)
+	s.addWide(0, uint64(lowHalves))
+	s.intCount += count
 }
 
 // addValue adds v unless it is not a number.
@@ -185,10 +221,25 @@ func (a *sumAccumulator) extend(groupCount int) {
 func (a *sumAccumulator) truncate(groupCount int) { a.sums = vector.TruncateSlice(a.sums, groupCount) }
 
 func (a *sumAccumulator) addRows(_ *vector.Arena, groups []uint32, arguments []*vector.Vector) {
-	argument, sums := arguments[0], a.sums
+	argument := arguments[0]
+	hasTypedNumbers := argument.Layout == vector.LayoutFloats || argument.Layout == vector.LayoutInts && argument.Kind == value.Int
+	for codes := argument.Codes; len(codes) > 0; {
+		length, isRun := vector.MeasurePart(groups[:len(codes)])
+		if isRun && hasTypedNumbers {
+			a.sums[groups[0]].addRun(argument, codes[:length])
+		} else {
+			a.addMixedRows(groups, argument, codes[:length])
+		}
+		groups, codes = groups[length:], codes[length:]
+	}
+}
+
+// addMixedRows adds the entry codes[i] of argument to group groups[i].
+func (a *sumAccumulator) addMixedRows(groups []uint32, argument *vector.Vector, codes []uint32) {
+	sums := a.sums
 	switch ints, floats := argument.Ints, argument.Floats; {
 	case argument.Layout == vector.LayoutInts && argument.Kind == value.Int:
-		for row, code := range argument.Codes {
+		for row, code := range codes {
 			if int(code) < len(ints) {
 				sum := &sums[groups[row]]
 				sum.intCount++
@@ -196,7 +247,7 @@ func (a *sumAccumulator) addRows(_ *vector.Arena, groups []uint32, arguments []*
 			}
 		}
 	case argument.Layout == vector.LayoutFloats:
-		for row, code := range argument.Codes {
+		for row, code := range codes {
 			if int(code) < len(floats) {
 				sum := &sums[groups[row]]
 				sum.floatCount++
@@ -204,7 +255,7 @@ func (a *sumAccumulator) addRows(_ *vector.Arena, groups []uint32, arguments []*
 			}
 		}
 	default:
-		for row, code := range argument.Codes {
+		for row, code := range codes {
 			sums[groups[row]].addValue(argument.GetEntry(code))
 		}
 	}

@@ -68,10 +68,6 @@ func (g *GroupTable) AddRows(f *vector.Frame) {
 // accumulateRows adds the rows of f to one accumulator.
 func (g *GroupTable) accumulateRows(f *vector.Frame, index int, keys []*vector.Vector, rows *groupedRows) {
 	definition, state, temporary := g.plan.Accumulators[index], g.States.accumulators[index], &f.StepArena
-	if counter, isCounter := state.(*countAccumulator); isCounter && definition.IsRowCount() {
-		counter.addCounts(rows.groups, rows.rowCounts)
-		return
-	}
 	if source, ok := f.Input.(*scan.RowGroup); ok {
 		if extreme, isKnown := source.FindTimeExtreme(definition); isKnown {
 			state.addRows(temporary, vector.ZeroCodes[:1], []*vector.Vector{vector.NewConstantVector(extreme, 1)})
@@ -83,6 +79,12 @@ func (g *GroupTable) accumulateRows(f *vector.Frame, index int, keys []*vector.V
 		if positions = f.FindTrueRows(definition.Filter); len(positions) == 0 {
 			return
 		}
+	}
+	unfiltered := definition
+	unfiltered.Filter = nil
+	if counter, isCounter := state.(*countAccumulator); isCounter && unfiltered.IsRowCount() && len(positions) == len(f.Selection) {
+		counter.addCounts(rows.groups, rows.rowCounts)
+		return
 	}
 	arguments := make([]*vector.Vector, len(definition.Arguments))
 	evaluate := f.Evaluate

@@ -196,6 +196,6 @@ func (r *groupedRows) resolveGroups(temporary *vector.Arena) {
 		for index, code := range r.usedCodes {
 			codeGroups[code] = r.groups[index]
 		}
-		r.rowGroups = vector.Gather(temporary.NewCodes(len(r.codes)), codeGroups, r.codes)
+		r.rowGroups = vector.TranslateCodes(temporary.NewCodes(len(r.codes)), codeGroups, r.codes)
 	}
 }

@@ -214,15 +214,8 @@ func (w *Workspace) alignByRow(operands []operand, skipsNull bool) *Vector {
 			rows = o.vector.KeepPresentRows(&w.StepArena, rows)
 		}
 	}
-	if len(rows) == rowCount {
-		return &Vector{Codes: IdentityCodes[:rowCount], EntryCount: rowCount, CodeLimit: rowCount}
-	}
 	for i := range operands {
-		operands[i].codes = Gather(w.StepArena.NewCodes(len(rows)), operands[i].codes, rows)
+		operands[i].codes = SelectCodes(&w.StepArena, operands[i].codes, rows)
 	}
-	codes := Fill(w.StepArena.NewCodes(rowCount), uint32(len(rows)))
-	for entry, row := range rows {
-		codes[row] = uint32(entry)
-	}
-	return &Vector{Codes: codes, EntryCount: len(rows), CodeLimit: len(rows) + 1}
+	return numberRows(&w.StepArena, rows, rowCount)
 }

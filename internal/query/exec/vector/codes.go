@@ -1,5 +1,7 @@
 package vector
 
+import "github.com/zorvane/zorvane/internal/platform/simd"
+
 // CombineCodes returns one code for each row: the codes of vectors as the digits of a mixed-radix number, the lowest first.
 func (w *Workspace) CombineCodes(vectors []*Vector, rowCount int) []uint32 {
 	combined, stride := ZeroCodes[:rowCount], uint32(1)
@@ -38,23 +40,25 @@ func CountCodes(temporary *Arena, codes []uint32, codeLimit int) (usedCodes, cou
 	counts = temporary.NewCodes(codeLimit)
 	clear(counts)
 	const maxInterleavedLimit = 1024
+	// Consecutive increments of one counter wait for each other, so each code gets four.
+	var lanes []uint32
 	if codeLimit == 1 {
 		counts[0], codes = uint32(len(codes)), nil
 	} else if codeLimit <= maxInterleavedLimit && len(codes) > 16*codeLimit {
-		// Consecutive increments of one counter wait for each other, so each code gets four.
-		lanes := temporary.NewCodes(4 * codeLimit)
-		for clear(lanes); len(codes) >= 4; codes = codes[4:] {
-			lanes[4*codes[0]]++
-			lanes[4*codes[1]+1]++
-			lanes[4*codes[2]+2]++
-			lanes[4*codes[3]+3]++
-		}
-		for index, count := range lanes {
-			counts[index/4] += count
-		}
+		lanes = temporary.NewCodes(4 * codeLimit)
+		clear(lanes)
 	}
-	for _, code := range codes {
-		counts[code]++
+	for len(codes) > 0 {
+		length, isRun := MeasurePart(codes)
+		if isRun {
+			counts[codes[0]] += uint32(length)
+		} else {
+			countMixedCodes(counts, lanes, codes[:length])
+		}
+		codes = codes[length:]
+	}
+	for index, count := range lanes {
+		counts[index/4] += count
 	}
 	usedCodes, usedCount := temporary.NewCodes(codeLimit), 0
 	for code, count := range counts {
@@ -62,4 +66,51 @@ func CountCodes(temporary *Arena, codes []uint32, codeLimit int) (usedCodes, cou
 		usedCount += int(ToByte(count != 0))
 	}
 	return usedCodes[:usedCount], counts[:usedCount]
+}
+
+// countMixedCodes adds each of codes to counts or, unless lanes is nil, to one of its four counters there.
+func countMixedCodes(counts, lanes, codes []uint32) {
+	for ; lanes != nil && len(codes) >= 4; codes = codes[4:] {
+		lanes[4*codes[0]]++
+		lanes[4*codes[1]+1]++
+		lanes[4*codes[2]+2]++
+		lanes[4*codes[3]+3]++
+	}
+	for _, code := range codes {
+		counts[code]++
+	}
+}
+
+// MeasurePart returns the length of the first part of codes, which is either a long run of one code or what precedes one. Rows are
+// sorted by source, so most keys have long runs. It reads few codes of a part that is no run. REQUIRES: codes is not empty.
+func MeasurePart(codes []uint32) (length int, isRun bool) {
+	const minRunLength, probeDistance = 32, 64
+	for length = 0; length+minRunLength <= len(codes); length += probeDistance {
+		window := codes[length : length+minRunLength]
+		if code := window[0]; (code^window[1])|(code^window[minRunLength/2])|(code^window[minRunLength-1]) != 0 {
+			continue
+		}
+		if length > 0 && simd.CountLeadingEqual(window) == minRunLength {
+			return length, false
+		} else if length == 0 {
+			if runLength := simd.CountLeadingEqual(codes); runLength >= minRunLength {
+				return runLength, true
+			}
+		}
+	}
+	return len(codes), false
+}
+
+// TranslateCodes is Gather for codes that may have long runs.
+func TranslateCodes(destination, table, codes []uint32) []uint32 {
+	for start := 0; start < len(codes); {
+		length, isRun := MeasurePart(codes[start:])
+		if isRun {
+			simd.Fill(destination[start:start+length], table[codes[start]])
+		} else {
+			simd.Translate(destination[start:], codes[start:start+length], table)
+		}
+		start += length
+	}
+	return destination[:len(codes)]
 }

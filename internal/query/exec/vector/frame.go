@@ -1,6 +1,8 @@
 package vector
 
 import (
+	"bytes"
+
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -46,6 +48,8 @@ func (f *Frame) FindTrueRows(predicate *plan.Expression) []uint32 {
 	condition := f.ConvertToTruths(f.Evaluate(predicate)).RequireSuccess()
 	if !ContainsTrue(condition.Truths) {
 		return nil
+	} else if isUniform(condition.Truths) {
+		return IdentityCodes[:len(condition.Codes)]
 	}
 	positions, truths, count := f.StepArena.NewCodes(len(condition.Codes)), condition.Truths, 0
 	for position, code := range condition.Codes {
@@ -102,7 +106,8 @@ func (f *Frame) EvaluatePresence(expression *plan.Expression) *Vector {
 	return f.Evaluate(expression)
 }
 
-// evaluateConnective folds AND (decisive is truthFalse) or OR into one state per row, in constant memory.
+// evaluateConnective folds AND (decisive is truthFalse) or OR into one state per row, in constant memory. Operands
+// that are constant, or that share their codes, as the bounds of one field do, are combined without a pass over the rows.
 func (f *Frame) evaluateConnective(operands []*plan.Expression, decisive uint8) *Vector {
 	var combined [16]uint8
 	for index := range uint8(len(combined)) {
@@ -112,22 +117,59 @@ func (f *Frame) evaluateConnective(operands []*plan.Expression, decisive uint8) 
 			combined[index] = truthNull
 		}
 	}
-	states := Fill(f.StepArena.NewCodes(len(f.Selection)), uint32(decisive^1))
-	result := NewTruthVector(AllTruths, states)
+	// A result with more entries would cost its consumers more than the pass that reduces it to AllTruths.
+	const minRowsPerEntry = 16
+	// states is nil while each entry of result stands for all rows with its code.
+	var states []uint32
+	var failure value.Value
+	result := NewTruthVector(Fill(f.StepArena.NewBytes(1), decisive^1), ZeroCodes[:len(f.Selection)])
 	for _, operand := range operands {
 		mark := f.StepArena.GetMark()
 		condition := f.ConvertToTruths(f.Evaluate(operand))
-		truths := condition.Truths
-		for row, code := range condition.Codes[:len(states)] {
-			states[row] = uint32(combined[(states[row]<<2|uint32(truths[code]))&15])
+		if failure.Kind != value.Error {
+			failure = condition.findFailure()
 		}
-		if result.failure.Kind != value.Error {
-			result.failure = condition.findFailure()
+		switch truths := condition.Truths; {
+		case len(f.Selection) == 0:
+		case isUniform(truths):
+			for code, state := range result.Truths {
+				result.Truths[code] = combined[(state<<2|truths[0])&15]
+			}
+		case len(result.Truths) == 1 && len(truths) <= max(len(AllTruths), len(f.Selection)/minRowsPerEntry):
+			state := result.Truths[0]
+			result = NewTruthVector(f.StepArena.NewBytes(len(truths)), condition.Codes)
+			for code, truth := range truths {
+				result.Truths[code] = combined[(state<<2|truth)&15]
+			}
+			continue // The arena keeps the codes, which happens once.
+		case len(truths) == len(result.Truths) && IsSameSlice(condition.Codes, result.Codes):
+			for code, truth := range truths {
+				result.Truths[code] = combined[(result.Truths[code]<<2|truth)&15]
+			}
+		default:
+			isFirst := states == nil
+			if isFirst {
+				states = f.StepArena.NewCodes(len(f.Selection))
+			}
+			previousTruths, previousCodes := result.Truths, result.Codes[:len(states)]
+			for row, code := range condition.Codes[:len(states)] {
+				states[row] = uint32(combined[(previousTruths[previousCodes[row]]<<2|truths[code])&15])
+			}
+			if isFirst {
+				result = NewTruthVector(f.StepArena.NewBytes(len(AllTruths)), states)
+			}
+			if copy(result.Truths, AllTruths); isFirst {
+				continue
+			}
 		}
 		f.StepArena.ReleaseTo(mark)
 	}
+	result.failure = failure
 	return result
 }
+
+// isUniform reports whether all of truths, which is not empty, are equal.
+func isUniform(truths []uint8) bool { return bytes.Equal(truths[1:], truths[:len(truths)-1]) }
 
 // AllTruths is the dictionary of a condition whose codes are its states.
 var AllTruths = []uint8{truthFalse, TruthTrue, truthNull, truthError}

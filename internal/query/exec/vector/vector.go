@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/simd"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -269,12 +270,15 @@ func (v *Vector) RequireSuccess() *Vector {
 	return v
 }
 
-// KeepPresentRows returns those of rows that have an entry.
+// KeepPresentRows returns those of rows, which ascend strictly, that have an entry.
 func (v *Vector) KeepPresentRows(storage *Arena, rows []uint32) []uint32 {
 	if v.EntryCount == v.CodeLimit {
 		return rows
 	}
 	kept, codes, count := storage.NewCodes(len(rows)), v.Codes, 0
+	if len(rows) == len(codes) {
+		return kept[:simd.ListIndexesBelow(kept, codes, uint32(v.EntryCount))]
+	}
 	for _, row := range rows {
 		kept[count] = row
 		count += int(ToByte(int(codes[row]) < v.EntryCount))
@@ -325,16 +329,9 @@ func (v *Vector) DropUnusedEntries(storage *Arena) *Vector {
 	if v.EntryCount <= rowCount {
 		return v
 	}
-	used, codes := storage.NewCodes(rowCount)[:0], storage.NewCodes(rowCount)
-	for row, code := range v.Codes {
-		if codes[row] = MaxFrameRows; int(code) < v.EntryCount {
-			codes[row], used = uint32(len(used)), append(used, code)
-		}
-	}
-	for row, code := range codes {
-		codes[row] = min(code, uint32(len(used)))
-	}
-	result := &Vector{Codes: codes, EntryCount: len(used), CodeLimit: len(used) + 1, Layout: v.Layout, Kind: v.Kind, failure: v.failure}
+	presentRows := v.KeepPresentRows(storage, IdentityCodes[:rowCount])
+	result, used := numberRows(storage, presentRows, rowCount), SelectCodes(storage, v.Codes, presentRows)
+	result.Layout, result.Kind, result.failure = v.Layout, v.Kind, v.failure
 	switch v.Layout {
 	case LayoutInts:
 		result.Ints = Gather(storage.NewInts(len(used)), v.Ints, used)
@@ -347,6 +344,18 @@ func (v *Vector) DropUnusedEntries(storage *Arena) *Vector {
 		}
 	}
 	return result
+}
+
+// numberRows returns a vector of rowCount rows, without its entries, in which each of presentRows has its own and the others are NULL.
+func numberRows(storage *Arena, presentRows []uint32, rowCount int) *Vector {
+	if len(presentRows) == rowCount && rowCount > 0 {
+		return &Vector{Codes: IdentityCodes[:rowCount], EntryCount: rowCount, CodeLimit: rowCount}
+	}
+	codes := Fill(storage.NewCodes(rowCount), uint32(len(presentRows)))
+	for entry, row := range presentRows {
+		codes[row] = uint32(entry)
+	}
+	return &Vector{Codes: codes, EntryCount: len(presentRows), CodeLimit: len(presentRows) + 1}
 }
 
 // RejectTemporal aborts if a numeric aggregate would skip v, an interval or a time whose type the binder could not know.
