@@ -56,27 +56,32 @@ type activeReads struct {
 type activeRead struct {
 	done chan struct{}
 	data []byte // nil if the read failed; valid once done is closed
+	// isJoined is set once another reader waits for data. activeReads.mutex guards it.
+	isJoined bool
 }
 
 // readShared returns the bytes at location, from a read in progress if there is one. If that read
-// fails, perhaps because its query was cancelled, it reads by itself.
-func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]byte, error) {
+// fails, perhaps because its query was cancelled, it reads by itself. isExclusive reports that no other reader has data.
+func (r *fileReader) readShared(ctx context.Context, location segment.Range) (data []byte, isExclusive bool, err error) {
 	if r.files.startGoroutines(); r.location != "" {
-		return r.read(ctx, location)
+		data, err = r.read(ctx, location)
+		return data, true, err
 	}
 	active, key := &r.query.getScanResources().activeReads, rangeKey{r.file.ID(), location}
 	active.mutex.Lock()
 	if other := active.reads[key]; other != nil {
+		other.isJoined = true
 		active.mutex.Unlock()
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		case <-other.done:
 		}
 		if other.data != nil {
-			return other.data, nil
+			return other.data, false, nil
 		}
-		return r.read(ctx, location)
+		data, err = r.read(ctx, location)
+		return data, true, err
 	}
 	own := &activeRead{done: make(chan struct{})}
 	active.reads[key] = own
@@ -84,12 +89,12 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]
 	defer func() {
 		active.mutex.Lock()
 		delete(active.reads, key)
+		isExclusive = !own.isJoined
 		active.mutex.Unlock()
 		close(own.done)
 	}()
-	var err error
 	own.data, err = r.read(ctx, location)
-	return own.data, err
+	return own.data, false, err
 }
 
 // read makes one range read within the tenant's share of reads.
@@ -122,7 +127,7 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 
 	r.objectReadCount.Add(1)
 	query.worker.metrics.objectBytes.Add(float64(location.Size))
-	data := make([]byte, location.Size)
+	data := allocateReadBuffer(location.Size)
 	if r.location == "" {
 		err = store.ReadInto(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset+location.Offset, data)
 	} else {

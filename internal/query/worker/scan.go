@@ -261,6 +261,7 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) error {
 	scanner, neededRange := s.takeScanner()
 	defer func() {
+		scanner.source.releaseBuffers()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if scanner.borrowed != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -33,6 +34,29 @@ type source struct {
 	thread *Thread
 	// contents holds a small file once it has been read.
 	contents []byte
+
+	bufferMutex sync.Mutex // guards buffers
+	// buffers holds what only this source has read since releaseBuffers.
+	buffers [][]byte
+}
+
+// readIntoBuffer is readShared. The result is valid until releaseBuffers.
+func (s *source) readIntoBuffer(ctx context.Context, location segment.Range) ([]byte, error) {
+	data, isExclusive, err := s.readShared(ctx, location)
+	if err == nil && isExclusive {
+		s.bufferMutex.Lock()
+		defer s.bufferMutex.Unlock()
+		s.buffers = append(s.buffers, data)
+	}
+	return data, err
+}
+
+// releaseBuffers invalidates all bytes that s has returned. REQUIRES: no call is in progress.
+func (s *source) releaseBuffers() {
+	for _, buffer := range s.buffers {
+		releaseReadBuffer(buffer)
+	}
+	s.buffers, s.contents = nil, nil
 }
 
 // readFooter returns the file's parsed footer.
@@ -48,7 +72,7 @@ func (s *source) readFooter(ctx context.Context) (*segment.Footer, error) {
 		tail, err = s.readContents(ctx)
 	} else {
 		err = s.thread.block(func() (err error) {
-			tail, err = s.readShared(ctx, segment.Range{Offset: file.Size - file.FooterSize, Size: file.FooterSize})
+			tail, err = s.readIntoBuffer(ctx, segment.Range{Offset: file.Size - file.FooterSize, Size: file.FooterSize})
 			return err
 		})
 	}
@@ -75,7 +99,7 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 	contents, isCached := s.getCachedRange(whole)
 	if !isCached {
 		err := s.thread.block(func() (err error) {
-			contents, err = s.readShared(ctx, whole)
+			contents, err = s.readIntoBuffer(ctx, whole)
 			return err
 		})
 		if err != nil {
@@ -84,7 +108,7 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 		if actual := crc32c.Checksum(contents); actual != s.file.Checksum {
 			return nil, fmt.Errorf("%w: the file has checksum %08x, expected %08x", segment.ErrCorrupt, actual, s.file.Checksum)
 		}
-		s.cacheRange(whole, contents, false)
+		s.cacheRange(whole, contents)
 	}
 	s.contents = contents
 	return contents, nil
@@ -130,7 +154,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 		return group.runItems(ctx, func(ctx context.Context, index int) error {
 			group.startGoroutines()
 			read := reads[index]
-			data, err := s.readShared(ctx, read.location)
+			data, err := s.readIntoBuffer(ctx, read.location)
 			if err != nil {
 				return err
 			}
@@ -139,7 +163,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 				if err := s.footer.VerifyRange(ranges[i], results[i]); err != nil {
 					return err
 				}
-				s.cacheRange(ranges[i], results[i], ranges[i] != read.location)
+				s.cacheRange(ranges[i], results[i])
 			}
 			return nil
 		})
@@ -207,15 +231,11 @@ func (s *source) getCachedRange(location segment.Range) ([]byte, bool) {
 	return s.query.worker.ranges.Get(s.query.tenant.Ref(), rangeKey{s.file.ID(), location})
 }
 
-// cacheRange adds data to the byte range cache. A part of a larger buffer is copied, so that it does not retain the rest.
-// A fill adds nothing, since its slices replace the file.
-func (s *source) cacheRange(location segment.Range, data []byte, isPartOfBuffer bool) {
+// cacheRange adds a copy of data to the byte range cache. A fill adds nothing, since its slices replace the file.
+func (s *source) cacheRange(location segment.Range, data []byte) {
 	query, ranges := s.query, s.query.worker.ranges
 	if s.isFill() || !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
 		return
 	}
-	if isPartOfBuffer {
-		data = bytes.Clone(data)
-	}
-	ranges.Put(query.tenant.Ref(), query.tenant.Limits.Weight, rangeKey{s.file.ID(), location}, data, location.Size)
+	ranges.Put(query.tenant.Ref(), query.tenant.Limits.Weight, rangeKey{s.file.ID(), location}, bytes.Clone(data), location.Size)
 }

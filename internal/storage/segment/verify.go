@@ -82,21 +82,31 @@ func (f *Footer) VerifyRange(location Range, data []byte) error {
 		return verifyRange(data, location, f.stripes[index].checksum)
 	}
 	rowGroup := f.FindRowGroup(location.Offset)
-	group := &f.RowGroups[rowGroup]
-	chunks := []Chunk{group.getTimeChunk()}
+	group, verifiedSize := &f.RowGroups[rowGroup], int64(0)
+	verifyChunk := func(chunk Chunk) error {
+		start, size := chunk.Range.Offset-location.Offset, chunk.Range.Size
+		if start < 0 || start+size > int64(len(data)) {
+			return nil
+		}
+		verifiedSize += size
+		return chunk.verifyBytes(data[start:][:size])
+	}
+	if err := verifyChunk(group.getTimeChunk()); err != nil {
+		return err
+	}
 	for record, offset := range f.iterateRecords(group) {
-		chunks = append(chunks, f.newChunk(group, &record, offset))
+		if offset >= location.End() {
+			break
+		} else if offset < location.Offset {
+			continue
+		}
+		if err := verifyChunk(f.newChunk(group, &record, offset)); err != nil {
+			return err
+		}
 	}
 	if overflow, exists := f.GetOverflowChunk(rowGroup); exists {
-		chunks = append(chunks, overflow)
-	}
-	verifiedSize := int64(0)
-	for index := range chunks {
-		if start, size := chunks[index].Range.Offset-location.Offset, chunks[index].Range.Size; start >= 0 && start+size <= int64(len(data)) {
-			if err := chunks[index].verifyBytes(data[start:][:size]); err != nil {
-				return err
-			}
-			verifiedSize += size
+		if err := verifyChunk(overflow); err != nil {
+			return err
 		}
 	}
 	if verifiedSize != location.Size || int64(len(data)) != location.Size {

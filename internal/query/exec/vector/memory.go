@@ -114,12 +114,17 @@ func allocate[T any](owner *Arena, s *slab[T], count int) []T {
 type Arena struct {
 	memory    *account
 	byteCount int
-	bytes     slab[uint8]
-	codes     slab[uint32]
-	ints      slab[int64]
-	floats    slab[float64]
-	values    slab[value.Value]
-	keys      slab[WeightedKey]
+	slabs
+}
+
+// slabs is the storage of an Arena.
+type slabs struct {
+	bytes  slab[uint8]
+	codes  slab[uint32]
+	ints   slab[int64]
+	floats slab[float64]
+	values slab[value.Value]
+	keys   slab[WeightedKey]
 }
 
 // ArenaMark is a state to which an arena can return. The zero value is the empty arena.
@@ -163,7 +168,12 @@ func (a *Arena) ReleaseTo(mark ArenaMark) {
 	a.ints.used, a.floats.used, a.values.used, a.keys.used = mark.ints, mark.floats, mark.values, mark.keys
 }
 
-func (a *Arena) getCapacity() int {
+// isUnused reports whether no allocation is live.
+func (a *slabs) isUnused() bool {
+	return a.bytes.used+a.codes.used+a.ints.used+a.floats.used+a.values.used+a.keys.used == 0
+}
+
+func (a *slabs) getCapacity() int {
 	return len(a.bytes.buffer) + 4*len(a.codes.buffer) + 8*(len(a.ints.buffer)+len(a.floats.buffer)) + 16*len(a.keys.buffer) +
 		GetSize[value.Value]()*len(a.values.buffer)
 }

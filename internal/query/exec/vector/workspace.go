@@ -14,10 +14,10 @@ import (
 
 const (
 	yieldInterval = time.Millisecond
-	// maxSmallWorkspaceSize separates the two pools of workspaces. A budget is charged only for what is in use, so a small
+	// maxSmallWorkspaceSize separates the two pools of each kind of storage. A budget is charged only for what is in use, so a small
 	// operation, of which thousands may wait for reads, must not hold the spare capacity that a large one left.
 	maxSmallWorkspaceSize = 1 << 20
-	// MaxWorkspaceSize is the capacity above which a workspace is left to the garbage collector. It bounds the memory that a
+	// MaxWorkspaceSize is the capacity above which a frame arena is left to the garbage collector. It bounds the memory that a
 	// waiting call holds beyond what its Budget is charged. One that computes also holds a scratch, of up to maxScratchSize.
 	MaxWorkspaceSize = 8 << 20
 	maxScratchSize   = 32 << 20
@@ -69,6 +69,8 @@ type Workspace struct {
 	expectedSize int
 	// FrameArena lives as long as a frame.
 	FrameArena Arena
+	// pooledSlabs is the emptied element of frameSlabs that FrameArena has taken. It is nil while the workspace has none.
+	pooledSlabs *slabs
 	// Fields holds the vectors of the current row group, which use usedBuffers.
 	Fields            map[string]LoadedField
 	usedBuffers       []*segment.Vector
@@ -117,7 +119,8 @@ func (p *sizedPool[T]) put(item *T, expectedSize, capacity int) {
 }
 
 var (
-	workspaces = sizedPool[Workspace]{maxCapacity: MaxWorkspaceSize, create: func() *Workspace { return &Workspace{Fields: map[string]LoadedField{}} }}
+	workspaces = sync.Pool{New: func() any { return &Workspace{Fields: map[string]LoadedField{}} }}
+	frameSlabs = sizedPool[slabs]{maxCapacity: MaxWorkspaceSize, create: func() *slabs { return new(slabs) }}
 	scratches  = sizedPool[scratch]{maxCapacity: maxScratchSize, create: func() *scratch {
 		s := &scratch{Decoder: segment.Decoder{KeepNumberCodes: true}}
 		s.Decoder.SetBlockHook(func(byteCount int) { s.owner.Meter.Charge(byteCount) })
@@ -132,10 +135,20 @@ var (
 func (w *Workspace) acquireScratch() {
 	w.scratch = scratches.get(w.expectedSize)
 	w.owner, w.StepArena.memory, w.Decoder.IsInputVerified = w, &w.Memory, w.isSourceVerified
+	if w.pooledSlabs == nil {
+		w.pooledSlabs = frameSlabs.get(w.expectedSize)
+		w.FrameArena.slabs, *w.pooledSlabs = *w.pooledSlabs, slabs{}
+	}
 }
 
-// releaseScratch frees the step arena.
+// releaseScratch frees the step arena. It also gives up the storage of the frame arena if that is unused, as it is until a row
+// group's first read has ended.
 func (w *Workspace) releaseScratch() {
+	if w.FrameArena.isUnused() {
+		*w.pooledSlabs, w.FrameArena.slabs = w.FrameArena.slabs, slabs{}
+		frameSlabs.put(w.pooledSlabs, w.expectedSize, w.pooledSlabs.getCapacity())
+		w.pooledSlabs = nil
+	}
 	w.StepArena.ReleaseTo(ArenaMark{})
 	w.owner, w.StepArena.memory = nil, nil
 	scratches.put(w.scratch, w.expectedSize, w.computeCapacity())
@@ -154,7 +167,7 @@ func (r *Runtime) Run(expectedSize int, operation func(*Workspace)) (err error) 
 	if r.yield != nil {
 		r.Meter.Checkpoint = r.yieldIfDue // A scan that borrowed the executor has replaced it.
 	}
-	w := workspaces.get(expectedSize)
+	w, _ := workspaces.Get().(*Workspace)
 	w.Runtime, w.FrameArena.memory, w.expectedSize = r, &r.Memory, expectedSize
 	w.acquireScratch()
 	defer func() {
@@ -172,7 +185,7 @@ func (r *Runtime) Run(expectedSize int, operation func(*Workspace)) (err error) 
 		w.releaseScratch()
 		r.Memory.ReleaseUnused()
 		w.Runtime, w.FrameArena.memory = nil, nil
-		workspaces.put(w, expectedSize, w.FrameArena.getCapacity())
+		workspaces.Put(w)
 	}()
 	operation(w)
 	return nil
