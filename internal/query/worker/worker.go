@@ -43,14 +43,14 @@ const (
 	readSlots      = 512
 	maxTenantReads = 192
 	// scansPerCPUSlot is the number of row groups that one tenant has in progress per CPU slot. In a scan of
-	// two columns, a row group spends about 25 times as long waiting for the object store as computing.
-	scansPerCPUSlot = 32
+	// two columns, a row group spends about 60 times as long waiting for the object store as computing.
+	scansPerCPUSlot = 64
 	maxTenantScans  = maxTenantReads
 	// maxTenantFiles is the number of files that one tenant has in progress, besides one for each task. It keeps all its reads busy.
 	// A file in progress holds a stack and a footer, which no memory limit counts, and which slow every tenant's garbage collection.
 	maxTenantFiles = maxTenantReads + maxTenantReads/3
 	// fillScansPerCPUSlot bounds the row groups that the fills of all tenants have in progress. More would only hold buffers.
-	fillScansPerCPUSlot = 2 * scansPerCPUSlot
+	fillScansPerCPUSlot = scansPerCPUSlot
 	// scanMemoryBytes is the memory assumed for the largest file that is read whole, and waitingScanBytes for a row group, most of which wait for reads.
 	// They keep the parallelism of a query from using up its memory limit.
 	scanMemoryBytes, waitingScanBytes = 32 << 20, vector.MaxWorkspaceSize
