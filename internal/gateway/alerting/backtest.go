@@ -49,7 +49,7 @@ func (e *Evaluator) RunTest(ctx context.Context, owner *tenant.Tenant, rule *Rul
 	var err error
 	maxTruncatedCount := 0
 	for end := last.Add(-last.Sub(start).Truncate(step)); !end.After(last); end = end.Add(step) {
-		if current, err = e.queryWindow(queryCtx, owner, rule, end, passed.snapshot); err != nil && queryCtx.Err() != nil && ctx.Err() == nil {
+		if current, err = e.queryWindow(queryCtx, e.runQuery, owner, rule, end, passed.snapshot); err != nil && queryCtx.Err() != nil && ctx.Err() == nil {
 			return nil, apierror.New(apierror.Invalid, "query_timeout", "the test run took longer than its time limit of %v (query_timeout), for %d windows: choose a later start", timeout, outcome.WindowCount)
 		} else if err != nil {
 			return nil, err

@@ -54,6 +54,12 @@ func (e *Evaluator) runQuery(ctx context.Context, request *queryclient.Request) 
 	return response, relayErr
 }
 
+// runScheduledQuery is runQuery for a rule's evaluation, which goes before the tenant's other queries. A test run does not.
+func (e *Evaluator) runScheduledQuery(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
+	request.IsAlert = true
+	return e.runQuery(ctx, request)
+}
+
 func (e *Evaluator) serveRelayedQuery(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
 	reserve, release := e.openResultMemory(&request.Tenant)
 	defer release()

@@ -35,10 +35,10 @@ type result struct {
 }
 
 // queryWindow runs rule over the window that ends at end, on a snapshot of at least minSnapshot.
-func (e *Evaluator) queryWindow(ctx context.Context, owner *tenant.Tenant, rule *Rule, end time.Time, minSnapshot int64) (*result, error) {
+func (e *Evaluator) queryWindow(ctx context.Context, query QueryFunc, owner *tenant.Tenant, rule *Rule, end time.Time, minSnapshot int64) (*result, error) {
 	reserve, release := e.openResultMemory(owner)
 	defer release()
-	response, err := e.runQuery(ctx, &queryclient.Request{
+	response, err := query(ctx, &queryclient.Request{
 		Tenant: *owner, AllowedTables: rule.KeyTables, Query: newQuery(&rule.AlertRule, end), MinSnapshot: minSnapshot, ReserveResponse: reserve,
 		ChecksStoreOnTimeout: true,
 	})

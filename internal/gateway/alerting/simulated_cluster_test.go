@@ -398,6 +398,7 @@ func (c *simulatedCluster) ListDeletions(ctx context.Context, _ tenant.Ref) (rec
 }
 
 func (c *simulatedCluster) runQuery(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
+	assert.True(c.t, request.IsAlert)
 	response, latency := &queryclient.Response{Lag: new(time.Duration)}, time.Duration(0)
 	err := c.callStore(ctx, func() error {
 		response.Snapshot, latency = c.revision, time.Duration(c.random.IntN(500))*time.Millisecond

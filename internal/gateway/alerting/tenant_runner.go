@@ -95,7 +95,7 @@ func (t *tenantRunner) evaluateWindow(ctx context.Context, rule *Rule, end, inst
 	if owner.IsSuspended {
 		return nil, apierror.New(apierror.Unavailable, "tenant_suspended", "tenant %q is suspended", owner.ID)
 	}
-	snapshot, err := t.watermark.waitUntil(ctx, instant, func() error { return t.watermark.advance(t.lifetime, t.runQuery, owner) })
+	snapshot, err := t.watermark.waitUntil(ctx, instant, func() error { return t.watermark.advance(t.lifetime, t.runScheduledQuery, owner) })
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, apierror.From(err).Code, "acknowledged events may be missing: %v", err)
 	}
@@ -104,7 +104,7 @@ func (t *tenantRunner) evaluateWindow(ctx context.Context, rule *Rule, end, inst
 		return nil, err
 	}
 	defer t.querySlots.Release(weight)
-	current, err := t.queryWindow(ctx, owner, rule, end, max(snapshot, owner.DeletionSnapshot))
+	current, err := t.queryWindow(ctx, t.runScheduledQuery, owner, rule, end, max(snapshot, owner.DeletionSnapshot))
 	if err != nil {
 		return nil, err
 	}

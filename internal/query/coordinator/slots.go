@@ -12,12 +12,14 @@ import (
 
 // querySlots limits the running queries of one tenant.
 //
-// Invariant: a query waits only while runningCount >= concurrency, and queries start in order of arrival.
+// Invariant: a query waits only while runningCount >= concurrency, and queries start in order of arrival. Those of alert rules go first,
+// and have one more slot, so that they never wait for other queries. Their gateway sends up to half of concurrency at once.
 type querySlots struct {
 	mutex        sync.Mutex // guards the fields below
 	concurrency  int
 	runningCount int
-	waiting      list.List // of chan struct{}, which is closed when the query may start
+	// waiting and waitingAlerts hold a chan struct{} for each query, which is closed when it may start.
+	waiting, waitingAlerts list.List
 }
 
 func (s *querySlots) isIdle() bool {
@@ -28,21 +30,34 @@ func (s *querySlots) isIdle() bool {
 
 // admit waits until the query may start. After a nil result the caller must call finish.
 func (s *querySlots) admit(ctx context.Context, concurrency, maxWaitingCount int) error {
+	return s.admitToQueue(ctx, &s.waiting, concurrency, maxWaitingCount)
+}
+
+// admitAlert is admit for a query of an alert rule.
+func (s *querySlots) admitAlert(ctx context.Context, concurrency, maxWaitingCount int) error {
+	return s.admitToQueue(ctx, &s.waitingAlerts, concurrency, maxWaitingCount)
+}
+
+func (s *querySlots) hasSlotLocked(queue *list.List) bool {
+	return s.runningCount < s.concurrency || s.runningCount == s.concurrency && queue == &s.waitingAlerts
+}
+
+func (s *querySlots) admitToQueue(ctx context.Context, queue *list.List, concurrency, maxWaitingCount int) error {
 	s.mutex.Lock()
 	s.concurrency = concurrency
 	s.startWaitingLocked()
-	if s.runningCount < concurrency || failpoint.IsSet("disable/admission") {
+	if s.hasSlotLocked(queue) || failpoint.IsSet("disable/admission") {
 		s.runningCount++
 		s.mutex.Unlock()
 		return nil
 	}
-	if waitingCount := s.waiting.Len(); waitingCount >= maxWaitingCount {
+	if waitingCount := queue.Len(); waitingCount >= maxWaitingCount {
 		s.mutex.Unlock()
 		return apierror.New(apierror.Throttled, CodeConcurrencyLimit,
 			"the tenant has %d queries running (query_concurrency) and %d waiting", concurrency, waitingCount)
 	}
 	admitted := make(chan struct{})
-	element := s.waiting.PushBack(admitted)
+	element := queue.PushBack(admitted)
 	s.mutex.Unlock()
 
 	var err error
@@ -62,7 +77,7 @@ func (s *querySlots) admit(ctx context.Context, concurrency, maxWaitingCount int
 		s.runningCount--
 		s.startWaitingLocked()
 	default:
-		s.waiting.Remove(element)
+		queue.Remove(element)
 	}
 	return err
 }
@@ -85,10 +100,12 @@ func (s *querySlots) lendSlot() (reacquire func()) {
 }
 
 func (s *querySlots) startWaitingLocked() {
-	for s.runningCount < s.concurrency && s.waiting.Len() > 0 {
-		if admitted, ok := s.waiting.Remove(s.waiting.Front()).(chan struct{}); ok {
-			close(admitted)
+	for _, queue := range []*list.List{&s.waitingAlerts, &s.waiting} {
+		for s.hasSlotLocked(queue) && queue.Len() > 0 {
+			if admitted, ok := queue.Remove(queue.Front()).(chan struct{}); ok {
+				close(admitted)
+			}
+			s.runningCount++
 		}
-		s.runningCount++
 	}
 }

@@ -18,8 +18,12 @@ var errTooManySnapshotWaits = apierror.New(apierror.Unavailable, catalogclient.C
 func (c *Coordinator) acquireSlot(ctx context.Context, request *queryclient.Request, state *tenantState, progress *queryProgress) error {
 	concurrency := request.Tenant.Limits.QueryConcurrency
 	maxWaitingCount := waitingPerSlot * (concurrency + 1)
+	admitQuery := state.querySlots.admit
+	if request.IsAlert {
+		admitQuery = state.querySlots.admitAlert
+	}
 	admit := func() error {
-		return progress.measureWait(queued, func() error { return state.querySlots.admit(ctx, concurrency, maxWaitingCount) })
+		return progress.measureWait(queued, func() error { return admitQuery(ctx, concurrency, maxWaitingCount) })
 	}
 	if err := admit(); err != nil || request.AllowStale || request.Query.DescribesColumns || !state.isSnapshotUnavailable.Load() {
 		return err

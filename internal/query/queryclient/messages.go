@@ -35,6 +35,8 @@ type Request struct {
 	IsRepeat bool `cbor:",omitempty"`
 	// IsProbe marks a query that the cluster makes for its own purposes, so it is not billed.
 	IsProbe bool `cbor:",omitempty"`
+	// IsAlert marks a scheduled query of an alert rule, which does not wait for the tenant's other queries.
+	IsAlert bool `cbor:",omitempty"`
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
