@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -21,6 +22,8 @@ type fillGroup struct {
 	preparingCount int
 	// remainingRowCount is that of the member that is furthest ahead. delayRowCount sums the rows by which each differed when it joined.
 	remainingRowCount, delayRowCount float64
+	// A new group takes no step while isForming. That ends once no update of the table is preparing a step, or after maxFillGatherDelay.
+	isForming bool
 	// waiters are the members that have proposed the next step.
 	waiters []*stepWaiter
 }
@@ -69,11 +72,25 @@ func (c *gatherClient) joinGroupLocked(proposal timeslice.StepProposal) {
 		return isSimilarRange(g.bounds, proposal.Bounds) && g.delayRowCount+math.Abs(g.remainingRowCount-rowCount) <= min(g.remainingRowCount, rowCount)
 	})
 	if index < 0 {
-		index, c.table.groups = len(c.table.groups), append(c.table.groups, &fillGroup{bounds: proposal.Bounds, remainingRowCount: rowCount})
+		index, c.table.groups = len(c.table.groups), append(c.table.groups, c.newGroup(proposal))
 	}
 	g := c.table.groups[index]
 	g.delayRowCount, g.remainingRowCount = g.delayRowCount+math.Abs(g.remainingRowCount-rowCount), min(g.remainingRowCount, rowCount)
 	c.group, g.memberCount, g.preparingCount = g, g.memberCount+1, g.preparingCount+1
+}
+
+// newGroup returns a group that waits for the other panels. After a checkpoint or a failure, their fills resume with a step of any size.
+func (c *gatherClient) newGroup(proposal timeslice.StepProposal) *fillGroup {
+	g := &fillGroup{bounds: proposal.Bounds, remainingRowCount: proposal.RemainingRowCount, isForming: !proposal.IsFirstStep}
+	if g.isForming {
+		time.AfterFunc(maxFillGatherDelay, func() { c.update(g.endFormingLocked) })
+	}
+	return g
+}
+
+func (g *fillGroup) endFormingLocked() {
+	g.isForming = false
+	g.startStepLocked()
 }
 
 func (c *gatherClient) leaveGroupLocked() {
@@ -89,7 +106,7 @@ func (c *gatherClient) leaveGroupLocked() {
 
 // startStepLocked releases the waiters once they are all members.
 func (g *fillGroup) startStepLocked() {
-	if len(g.waiters) < g.memberCount {
+	if g.isForming || len(g.waiters) < g.memberCount {
 		return
 	}
 	start := int64(math.MinInt64)

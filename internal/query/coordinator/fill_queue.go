@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +21,8 @@ const (
 // So a small dashboard loads at once, and large ones share the rest by weight (journal/shared-scans.md).
 //
 // Invariants:
-//  1. At most 2 * slotCount steps hold a slot, and those beyond slotCount were their tenant's only one.
-//  2. A tenant runs at most slotCount steps, with those whose slot has timed out.
+//  1. At most 2 * slotCount steps hold a slot, and those beyond slotCount were their account's only one.
+//  2. An account runs at most slotCount steps, with those whose slot has timed out.
 type fillQueue struct {
 	mutex                sync.Mutex // guards the fields below, and those of each fillAccount
 	slotCount, heldCount int
@@ -30,7 +31,18 @@ type fillQueue struct {
 	waiters []*fillWaiter
 }
 
-// fillAccount is one tenant's state in a fillQueue.
+// sizeClassBits is the logarithm of the ratio between the largest and the smallest step of one size class.
+const sizeClassBits = 5
+
+// fillAccounts holds a tenant's accounts by the size of their steps, so that the first load of a short dashboard or an alert does not
+// wait for steps of minutes. The workers still give the tenant one share of their CPU and reads.
+type fillAccounts [64/sizeClassBits + 1]fillAccount
+
+func (a *fillAccounts) selectAccount(rowCount int64) *fillAccount {
+	return &a[bits.Len64(uint64(rowCount))/sizeClassBits]
+}
+
+// fillAccount is the state in a fillQueue of one tenant's steps of one size class.
 type fillAccount struct {
 	finishTag    float64
 	runningCount int

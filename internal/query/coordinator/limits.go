@@ -63,7 +63,7 @@ type tenantState struct {
 	lastUsed time.Time
 	loads    workerLoads
 	gatherer scanGatherer
-	fills    fillAccount
+	fills    fillAccounts
 	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
 	querySlots, tailSlots querySlots
 	// isSnapshotUnavailable is set from a query's failure for lack of the current snapshot until a catalog has one. snapshotWaits

@@ -77,7 +77,7 @@ func (g *scanGatherer) openClient(tableName string) *gatherClient {
 	return &gatherClient{gatherer: g, tableName: tableName, table: table}
 }
 
-// update calls change with the mutex, and then starts the batches that no longer wait for a client.
+// update calls change with the mutex, and then starts the batches and groups that no longer wait for a client.
 func (c *gatherClient) update(change func()) {
 	c.gatherer.mutex.Lock()
 	defer c.gatherer.mutex.Unlock()
@@ -89,6 +89,11 @@ func (c *gatherClient) update(change func()) {
 		}
 		if batch.mayStart && preparingCount == 0 {
 			c.table.startBatchLocked(key, batch)
+		}
+	}
+	for _, g := range c.table.groups {
+		if g.isForming && c.table.preparingCount == 0 {
+			g.endFormingLocked()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -30,9 +32,10 @@ type sharedJob struct {
 	template *execution
 	// isFinished is guarded by the mutex of the gatherer.
 	isFinished bool
-	// result is valid once done is closed. If it is nil, the job must scan its files by itself.
+	// result and err are valid once done is closed. If both are nil, the job must scan its files by itself.
 	done   chan struct{}
 	result *timeslice.JobResult
+	err    error
 }
 
 // scanPass is one scan of files for the jobs with the given indexes.
@@ -123,7 +126,7 @@ func scanBatchedJobs(jobs []*sharedJob) {
 }
 
 // scanConnectedJobs runs passes until they end or all their jobs are cancelled. The jobs end together and report one duration, so
-// the fills of a dashboard choose equal steps. After a failure each scans by itself, since the cause may be one of the plans.
+// the fills of a dashboard choose equal steps. After a failure that one of the plans may have caused, each scans by itself.
 func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass) {
 	var members []*sharedJob
 	for index, job := range jobs {
@@ -160,10 +163,19 @@ func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass) {
 	for _, pass := range passes {
 		group.Go(func() error {
 			tuning.GrowStack()
-			return pass.run(ctx, jobs)
+			err := pass.run(ctx, jobs)
+			if isOutage(err) && ctx.Err() == nil {
+				err = pass.run(ctx, jobs)
+			}
+			return err
 		})
 	}
-	if group.Wait() != nil {
+	if err := group.Wait(); err != nil {
+		for _, job := range members {
+			if isOutage(err) {
+				job.err = err
+			}
+		}
 		return
 	}
 	duration := time.Since(start)
@@ -179,6 +191,12 @@ func scanConnectedJobs(jobs []*sharedJob, passes []*scanPass) {
 		}
 	}
 	members[0].client.gatherer.finishJobs(members...)
+}
+
+// isOutage reports whether err is the failure of a worker or of the object store, which each member would meet alone too.
+func isOutage(err error) bool {
+	failure, isAPIError := errors.AsType[*apierror.Error](err)
+	return isAPIError && failure.Class == apierror.Unavailable
 }
 
 func (p *scanPass) run(ctx context.Context, jobs []*sharedJob) (err error) {

@@ -112,7 +112,7 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 			return ctx.Err()
 		}
 	}
-	if err != nil {
+	if err := cmp.Or(err, shared.err); err != nil {
 		return err
 	}
 	if shared.result != nil {
@@ -166,7 +166,7 @@ func admitJobs(ctx context.Context, jobs []*sharedJob) (release func(), err erro
 	c := e.coordinator
 	wait := func() (err error) {
 		cost := float64(rowCount) / cmp.Or(e.request.Tenant.Limits.Weight, 1)
-		release, err = c.tenants.fills.admit(ctx, c.dependencies.Worker.GetCPUSlotCount(), &e.tenant.fills, cost)
+		release, err = c.tenants.fills.admit(ctx, c.dependencies.Worker.GetCPUSlotCount(), e.tenant.fills.selectAccount(rowCount), cost)
 		return err
 	}
 	for _, job := range jobs {
