@@ -85,13 +85,14 @@ type Coordinator struct {
 // New returns a coordinator.
 func New(dependencies Dependencies) *Coordinator {
 	dependencies.MergeLimits = cmp.Or(dependencies.MergeLimits, defaultMergeLimits)
+	spillDirectory, spillBytes := dependencies.Worker.GetSpillConfig()
 	return &Coordinator{
 		dependencies: dependencies,
 		running:      runningQueries{queries: map[tenant.Ref]map[*runningQuery]struct{}{}},
 		history:      newQueryHistory(),
 		slices: timeslice.NewStore(dependencies.Worker.GetSliceCapacity(), timeslice.Dependencies{
 			Worker: dependencies.Worker, Catalog: dependencies.Catalog, Objects: dependencies.Worker.GetStore(), UsesCheckpoints: dependencies.UsesCheckpoints,
-			EngineVersion: string(taskProcedure), Logger: dependencies.Worker.GetLogger(), Metrics: dependencies.Metrics,
+			SpillDirectory: spillDirectory, SpillBytes: spillBytes, EngineVersion: string(taskProcedure), Logger: dependencies.Worker.GetLogger(), Metrics: dependencies.Metrics,
 		}),
 		placements: newPlacementCache(),
 		indexes:    indexsearch.NewSearcher(dependencies.Worker.GetStore(), dependencies.Catalog.ReportLostIndex, dependencies.Metrics),

@@ -67,8 +67,12 @@ func (s *sliceScanner) ChooseStepStart(ctx context.Context, proposal timeslice.S
 // Scan implements timeslice.Scanner.
 func (s *sliceScanner) Scan(ctx context.Context, jobs []timeslice.Job) ([]timeslice.JobResult, error) {
 	for _, job := range jobs {
-		if !job.IsRefresh && !job.IsDivision {
-			if err := s.template.checkRedirect(job.RowCount); err != nil {
+		rowCount := job.RowCount
+		if job.CutsStart {
+			rowCount = sumRowCounts(job.Files)
+		}
+		if (!job.IsRefresh || job.CutsStart) && !job.IsDivision {
+			if err := s.template.checkRedirect(rowCount); err != nil {
 				return nil, err
 			}
 		}
@@ -136,20 +140,43 @@ func (s *sliceScanner) scanJob(ctx context.Context, job timeslice.Job, result *t
 	return err
 }
 
-// scanSlices scans files, of which it takes ownership, and returns the result of exec.Executor.EncodeSlices.
+// scanSlices scans files, of which it takes ownership, and returns results of exec.Executor.EncodeSlices, whose kept rows it has spilled.
 func (e *execution) scanSlices(ctx context.Context, files []catalogclient.File, isRefresh bool) (scanned [][]queryresult.Slice, err error) {
 	if e.dueTime, e.isFill = worker.ComputeDueTime(e.estimateRowCount(files)), !isRefresh; isRefresh {
 		e.dueTime -= int64(refreshLead)
 		e.tenant.updateShardSize(refreshShardFactor * sumSizes(files))
 	}
 	e.query.SetPriority(e.dueTime, isRefresh)
+	e.trackFiles(files)
+	members := e.plan.ListMembers()
+	scanned = make([][]queryresult.Slice, len(members))
+	for isDone := false; !isDone; isDone = len(files) == 0 {
+		count := timeslice.CountBatchFiles(members, files)
+		batch, err := e.scanBatch(ctx, files[:count:count], isRefresh)
+		if err != nil {
+			return nil, err
+		}
+		for member, results := range batch {
+			for index := range results {
+				if err := e.coordinator.slices.SpillRows(&results[index]); err != nil {
+					return nil, err
+				}
+			}
+			scanned[member] = append(scanned[member], results...)
+		}
+		files = files[count:]
+	}
+	e.scanProgress.finishSkippedFiles()
+	return scanned, nil
+}
+
+// scanBatch is scanSlices for files whose kept rows fit in memory.
+func (e *execution) scanBatch(ctx context.Context, files []catalogclient.File, isRefresh bool) (scanned [][]queryresult.Slice, err error) {
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
-	e.trackFiles(files)
 	if _, err = e.runSchedules(ctx, files, isRefresh); err != nil {
 		return nil, err
 	}
-	e.scanProgress.finishSkippedFiles()
 	err = e.thread.Run(ctx, func() (err error) {
 		scanned, err = e.executor.EncodeSlices()
 		return err

@@ -19,7 +19,8 @@ const cellOverhead = 1024
 
 // cellTables is the state of a plan with a Grid. It has an element for each of Plan.ListMembers.
 //
-// Each piece of its Partial holds the index of a member, and the bounds, the oldest revision and all pieces of one of its cells.
+// Each piece of its Partial holds the index of a member, and the bounds, the oldest revision, the number of pieces of the state,
+// those pieces and the kept rows of one of its cells.
 type cellTables []*cellTable
 
 func newCellTables(e *Executor) (tables cellTables) {
@@ -42,34 +43,34 @@ type cell struct {
 	oldestRevision int64
 	// Only one of these is set.
 	groups *aggregate.GroupTable
-	kept   *aggregate.KeptRows
 	rows   *sort.RowCollector
+	// kept is nil outside a span with a RowWidth. keptGrid then has the cells of its pieces.
+	kept     *aggregate.KeptRows
+	keptGrid plan.Grid
 }
 
 func (c *cell) getState() scanState {
-	switch {
-	case c.groups != nil:
+	if c.groups != nil {
 		return c.groups
-	case c.kept != nil:
-		return c.kept
 	}
 	return c.rows
 }
 
-// extendCell returns the cell that starts at start, after it has extended its bounds and its oldest revision.
-func (t *cellTable) extendCell(start int64, bounds plan.TimeRange, oldestRevision int64) *cell {
-	c, e := t.cells[start], t.executor
+// extendCell returns the cell with the given times, after it has extended its bounds and its oldest revision.
+func (t *cellTable) extendCell(times, bounds plan.TimeRange, oldestRevision int64) *cell {
+	c, e := t.cells[times.Min], t.executor
 	if c == nil {
 		e.runtime.Memory.Charge(cellOverhead)
-		switch c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); {
-		case t.plan.Shape == plan.Events:
+		if c = (&cell{bounds: bounds, oldestRevision: oldestRevision}); t.plan.Shape == plan.Events {
 			c.rows = new(sort.NewRowCollector(t.plan, &e.runtime))
-		case t.plan.Grid.KeepsRows(start):
-			c.kept = aggregate.NewKeptRows(t.plan, &e.runtime)
-		default:
+		} else {
 			c.groups = aggregate.NewGroupTable(t.plan, &e.runtime, &e.spillLimits)
 		}
-		t.cells[start] = c
+		if width := t.plan.Grid.GetRowWidth(times.Min); width != 0 {
+			c.keptGrid = plan.Grid{{TimeRange: times, Width: width}}
+			c.kept = aggregate.NewKeptRows(t.plan, c.keptGrid[0], &e.runtime)
+		}
+		t.cells[times.Min] = c
 	}
 	c.bounds, c.oldestRevision = c.bounds.Extend(bounds), min(c.oldestRevision, oldestRevision)
 	return c
@@ -89,20 +90,24 @@ func (t *cellTable) addRows(f *vector.Frame, g *scan.RowGroup, bounds plan.TimeR
 	first, isInGrid := grid.FindCell(bounds.Min)
 	parts := []cellRows{{cell: first, bounds: bounds, isInGrid: isInGrid, selection: f.Selection}}
 	if !first.Contains(bounds) {
-		if parts = splitByCell(f, grid); len(parts) > 1 {
-			g.ShareFields(f.Selection)
-		}
+		parts = splitByCell(f, grid)
+	}
+	if len(parts) > 1 || grid.GetRowWidth(parts[0].cell.Min) != 0 {
+		g.ShareFields(f.Selection)
 	}
 	for _, part := range parts {
 		if !part.isInGrid {
 			continue
 		}
 		mark, frame := f.StepArena.GetMark(), &vector.Frame{Workspace: f.Workspace, Input: g, Selection: part.selection}
-		switch c := t.extendCell(part.cell.Min, part.bounds, oldestRevision); {
+		switch c := t.extendCell(part.cell, part.bounds, oldestRevision); {
 		case c.rows != nil:
 			c.rows.AddRows(frame, g)
 		case c.kept != nil:
-			c.kept.AddRows(frame)
+			c.groups.AddRows(frame)
+			for _, kept := range splitByCell(frame, c.keptGrid) {
+				c.kept.AddRows(&vector.Frame{Workspace: f.Workspace, Input: g, Selection: kept.selection})
+			}
 		case t.plan.Shape == plan.Groups:
 			c.groups.AddRows(frame)
 		default:
@@ -160,6 +165,9 @@ func splitByCell(f *vector.Frame, grid plan.Grid) (parts []cellRows) {
 func (t *cellTable) encodeSlices(w *vector.Workspace) (encoded []queryresult.Slice) {
 	for _, c := range slices.SortedFunc(maps.Values(t.cells), func(a, b *cell) int { return cmp.Compare(a.bounds.Min, b.bounds.Min) }) {
 		encoded = append(encoded, queryresult.Slice{Bounds: c.bounds, OldestRevision: c.oldestRevision, Partial: c.getState().Encode(w)})
+		if c.kept != nil {
+			encoded[len(encoded)-1].Rows = c.kept.Encode(w)
+		}
 	}
 	return encoded
 }
@@ -173,7 +181,8 @@ func (tables cellTables) Encode(w *vector.Workspace) (partial queryresult.Partia
 				for _, word := range []int64{slice.Bounds.Min, slice.Bounds.Max, slice.OldestRevision} {
 					out.WriteWord(uint64(word))
 				}
-				for _, piece := range slice.Partial {
+				out.WriteCount(len(slice.Partial))
+				for _, piece := range slices.Concat(slice.Partial, slice.Rows) {
 					out.AttachBytes(piece)
 				}
 			}))
@@ -190,11 +199,15 @@ func (tables cellTables) Merge(w *vector.Workspace, partial queryresult.Partial)
 		bounds, oldestRevision := plan.TimeRange{Min: int64(in.ReadWord()), Max: int64(in.ReadWord())}, int64(in.ReadWord())
 		cell, exists := t.plan.Grid.FindCell(bounds.Min)
 		in.Require(exists && cell.Contains(bounds))
-		var pieces queryresult.Partial
+		stateCount, pieces := in.ReadIndex(len(in.Data)), queryresult.Partial(nil)
 		for len(in.Data) > 0 {
 			pieces = append(pieces, in.ReadBytes())
 		}
-		t.extendCell(cell.Min, bounds, oldestRevision).getState().Merge(w, pieces)
+		c := t.extendCell(cell, bounds, oldestRevision)
+		in.Require(stateCount == len(pieces) || stateCount < len(pieces) && c.kept != nil)
+		if c.getState().Merge(w, pieces[:stateCount]); c.kept != nil {
+			c.kept.Merge(w, pieces[stateCount:])
+		}
 	}
 }
 

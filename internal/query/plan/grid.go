@@ -13,8 +13,8 @@ type Grid []GridSpan
 type GridSpan struct {
 	TimeRange
 	Width int64
-	// KeepsRows leaves the rows of each cell unaggregated. It requires a plan with ListInputFields.
-	KeepsRows bool `cbor:",omitempty"`
+	// RowWidth, if not 0, makes each cell also keep its rows, in pieces that do not cross a multiple of it. It requires a plan with ListInputFields.
+	RowWidth int64 `cbor:",omitempty"`
 }
 
 // GetCell returns the cell of time. REQUIRES: time is in s.
@@ -52,17 +52,19 @@ func (g Grid) Overlaps(bounds TimeRange) bool {
 	return exists || cell.Max < bounds.Max
 }
 
-// KeepsRows reports whether time is in a span with KeepsRows.
-func (g Grid) KeepsRows(time int64) bool {
-	index := sort.Search(len(g), func(index int) bool { return g[index].Max >= time })
-	return index < len(g) && g[index].Min <= time && g[index].KeepsRows
+// GetRowWidth returns the RowWidth of the span of time, or 0.
+func (g Grid) GetRowWidth(time int64) int64 {
+	if index := sort.Search(len(g), func(index int) bool { return g[index].Max >= time }); index < len(g) && g[index].Min <= time {
+		return g[index].RowWidth
+	}
+	return 0
 }
 
 // Divides reports whether the times of rows within bounds matter: bounds has times on both sides of a cell's edge, or its cell keeps
 // rows. It is false for an empty grid.
 func (g Grid) Divides(bounds TimeRange) bool {
 	cell, _ := g.FindCell(bounds.Min)
-	return cell.Max < bounds.Max || g.KeepsRows(bounds.Min)
+	return cell.Max < bounds.Max || g.GetRowWidth(bounds.Min) != 0
 }
 
 // WithGrid returns a copy of p that reads the times of grid in place of its TimeRange. A plan with a TimeOrder reads all times

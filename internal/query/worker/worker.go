@@ -35,6 +35,9 @@ type Config struct {
 	CacheBytes int64
 	// BlockCacheBytes is the size of the cache of decompressed blocks. Zero disables it.
 	BlockCacheBytes int64
+	// SpillDirectory gets a temporary file of up to SpillBytes, for the rows that slices keep. Zero keeps none.
+	SpillDirectory string
+	SpillBytes     int64
 }
 
 const (
@@ -137,6 +140,11 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 
 // GetSliceCapacity returns the part of Config.CacheBytes that is left for the slices of the worker's coordinator.
 func (w *Worker) GetSliceCapacity() int64 { return w.config.CacheBytes / 4 }
+
+// GetSpillConfig returns Config.SpillDirectory and Config.SpillBytes.
+func (w *Worker) GetSpillConfig() (directory string, byteCount int64) {
+	return w.config.SpillDirectory, w.config.SpillBytes
+}
 
 // GetCPUSlotCount returns Config.CPUSlots.
 func (w *Worker) GetCPUSlotCount() int { return w.config.CPUSlots }

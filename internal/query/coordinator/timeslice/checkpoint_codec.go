@@ -19,7 +19,7 @@ import (
 
 // docs/formats/slices.md describes the format.
 const (
-	checkpointVersion      = 2
+	checkpointVersion      = 3
 	checksumSize           = 4
 	compressionWindowBytes = 256 << 10
 )
@@ -40,23 +40,21 @@ type storedWindow struct {
 	UsedAt, UpdatedAt int64
 	Cutoff            *int64
 	FieldBounds       map[int][2]int64
-	RowsPerSecond     float64
 	Spans             []storedSpan
 	Leaves            []storedLeaf
 }
 
 type storedSpan struct {
-	_               struct{} `cbor:",toarray"`
-	Bounds          [2]int64
-	Width, Snapshot int64
-	KeepsRows       bool
+	_                         struct{} `cbor:",toarray"`
+	Bounds                    [2]int64
+	Width, Snapshot, RowWidth int64
 }
 
 type storedLeaf struct {
 	_              struct{} `cbor:",toarray"`
 	Bounds         [2]int64
 	OldestRevision int64
-	Pieces         [][]byte
+	Pieces, Rows   queryresult.Partial
 }
 
 // savedWindow is a window without its place in a store.
@@ -78,23 +76,18 @@ func loadRange(stored [2]int64) plan.TimeRange { return plan.TimeRange{Min: stor
 
 func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
 	body := storedCheckpoint{Identity: identity}
-	for _, w := range windows {
+	for _, w := range selectSavedRows(windows) {
 		stored := storedWindow{
 			Key: w.key, Bounds: storeRange(w.bounds), UsedAt: w.usedAt.UnixNano(), UpdatedAt: w.set.updatedAt, Cutoff: w.set.cutoff, FieldBounds: map[int][2]int64{},
-			RowsPerSecond: w.set.rowsPerSecond,
 		}
 		for index, bounds := range w.set.fieldBounds {
 			stored.FieldBounds[index] = storeRange(bounds)
 		}
 		for _, covered := range w.set.spans {
-			stored.Spans = append(stored.Spans, storedSpan{Bounds: storeRange(covered.TimeRange), Width: covered.Width, Snapshot: covered.Snapshot, KeepsRows: covered.KeepsRows})
+			stored.Spans = append(stored.Spans, storedSpan{Bounds: storeRange(covered.TimeRange), Width: covered.Width, Snapshot: covered.Snapshot, RowWidth: covered.RowWidth})
 		}
 		for _, leaf := range w.set.leaves {
-			pieces := make([][]byte, len(leaf.Partial))
-			for index, piece := range leaf.Partial {
-				pieces[index] = piece
-			}
-			stored.Leaves = append(stored.Leaves, storedLeaf{Bounds: storeRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Pieces: pieces})
+			stored.Leaves = append(stored.Leaves, storedLeaf{Bounds: storeRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Pieces: leaf.Partial, Rows: leaf.Rows})
 		}
 		body.Windows = append(body.Windows, stored)
 	}
@@ -132,19 +125,16 @@ func decodeCheckpoint(data []byte, identity string) (windows []savedWindow, err 
 		return nil, err
 	}
 	for _, stored := range body.Windows {
-		set := &sliceSet{updatedAt: stored.UpdatedAt, cutoff: stored.Cutoff, rowsPerSecond: stored.RowsPerSecond, fieldBounds: map[int]plan.TimeRange{}}
+		set := &sliceSet{updatedAt: stored.UpdatedAt, cutoff: stored.Cutoff, fieldBounds: map[int]plan.TimeRange{}}
 		for index, bounds := range stored.FieldBounds {
 			set.fieldBounds[index] = loadRange(bounds)
 		}
 		for _, covered := range stored.Spans {
-			set.spans = append(set.spans, span{plan.GridSpan{TimeRange: loadRange(covered.Bounds), Width: covered.Width, KeepsRows: covered.KeepsRows}, covered.Snapshot})
+			set.spans = append(set.spans, span{plan.GridSpan{TimeRange: loadRange(covered.Bounds), Width: covered.Width, RowWidth: covered.RowWidth}, covered.Snapshot})
 		}
 		for _, leaf := range stored.Leaves {
-			partial := make(queryresult.Partial, len(leaf.Pieces))
-			for index, piece := range leaf.Pieces {
-				partial[index] = piece
-			}
-			set.leaves = append(set.leaves, newSlice(queryresult.Slice{Bounds: loadRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Partial: partial}))
+			source := queryresult.Slice{Bounds: loadRange(leaf.Bounds), OldestRevision: leaf.OldestRevision, Partial: clonePieces(leaf.Pieces), Rows: clonePieces(leaf.Rows)}
+			set.leaves = append(set.leaves, newSlice(source))
 		}
 		if !set.isWellFormed() {
 			return nil, fmt.Errorf("%w: the spans and leaves of plan %x are inconsistent", errMalformedCheckpoint, stored.Key)
@@ -154,10 +144,64 @@ func decodeCheckpoint(data []byte, identity string) (windows []savedWindow, err 
 	return windows, nil
 }
 
+// clonePieces returns pieces that do not retain the decoded checkpoint.
+func clonePieces(partial queryresult.Partial) (cloned queryresult.Partial) {
+	for _, piece := range partial {
+		cloned = append(cloned, slices.Clone(piece))
+	}
+	return cloned
+}
+
+// selectSavedRows returns copies of windows whose kept rows are in memory, and end minDivisionLead after their starts. A new worker
+// keeps the next ones within that time. If they do not fit in a checkpoint, no window has any, since the panels share their scan.
+func selectSavedRows(windows []savedWindow) []savedWindow {
+	var size int64
+	windows = slices.Clone(windows)
+	for index := range windows {
+		set, bounds := windows[index].set.clone(), windows[index].bounds
+		if windows[index].set = set; set.measureKeptRows().duration > 0 {
+			end := addSaturating(bounds.Min, minDivisionLead)
+			if index := set.findSpan(end); index < len(set.spans) && set.spans[index].Min <= end {
+				end = addSaturating(set.spans[index].GetCell(end).Max, 1)
+			}
+			set.restrictRange(plan.TimeRange{Min: set.findRetainedStart(bounds.Min, 0), Max: math.MaxInt64})
+			set.dropRows(end)
+		}
+		size += set.computeSize() + set.measureKeptRows().rowBytes
+	}
+	for _, w := range windows {
+		if size > maxCheckpointBytes/4*3 || w.set.loadRows() != nil {
+			w.set.dropRows(math.MinInt64)
+		}
+	}
+	return windows
+}
+
+// loadRows moves all kept rows to memory.
+func (s *sliceSet) loadRows() (err error) {
+	for index := range s.leaves {
+		if s.leaves[index].Rows, err = s.leaves[index].readRows(); err != nil {
+			return err
+		}
+		s.leaves[index].RowBlocks = nil
+	}
+	return nil
+}
+
+// spillSavedRows moves the kept rows of decoded windows to the spill file, or drops them.
+func (s *Store) spillSavedRows(windows []savedWindow) {
+	for _, w := range windows {
+		if s.spillLeaves(w.set) != nil {
+			w.set.dropRows(math.MinInt64)
+		}
+	}
+}
+
 // isWellFormed checks the first invariant of sliceSet.
 func (s *sliceSet) isWellFormed() bool {
 	for index, covered := range s.spans {
 		if covered.Min > covered.Max || covered.Snapshot <= 0 || covered.Width != 0 && !slices.Contains(widths, covered.Width) ||
+			covered.RowWidth != 0 && !slices.Contains(widths, covered.RowWidth) ||
 			index > 0 && s.spans[index-1].Max >= covered.Min {
 			return false
 		}

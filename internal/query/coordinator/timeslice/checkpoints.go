@@ -136,6 +136,7 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
+	s.spillSavedRows(windows)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addSavedWindowsLocked(t, windows)

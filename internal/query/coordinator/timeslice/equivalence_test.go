@@ -157,6 +157,11 @@ func runSeeds(t *testing.T, test func(*tableChanges)) {
 			// The smaller caches merge leaves, evict windows and bypass some.
 			config := defaultConfig
 			config.CacheBytes = []int64{256 << 20, 256 << 20, 4 << 20, 512 << 10}[seed%4]
+			// The smaller spill files shorten the kept ranges, and fail writes.
+			config.SpillBytes = []int64{256 << 20, 64 << 10, 256 << 20, 1 << 20, 256 << 20}[seed%5]
+			if seed%6 != 0 {
+				timeslice.ScaleKeptRows(t, 50)
+			}
 			runWithTable(t, seed, config, func(x *testTable) {
 				x.commitHistory(8*24*time.Hour, 6, 100)
 				x.commitHistory(2*time.Hour, 6, 100)

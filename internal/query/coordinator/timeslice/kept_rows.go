@@ -1,143 +1,211 @@
 package timeslice
 
 import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
-	"time"
 
+	"github.com/zorvane/zorvane/internal/platform/spill"
+	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
-// A start that is not aligned cuts a cell at each refresh, and the rows of that cell are spread over whole row groups. So the cells
-// just ahead of it keep their matching rows, which a refresh restricts and aggregates without a read (journal/time-slices.md).
-const (
-	// maxKeptDuration bounds the times that one division keeps. It exceeds a cell of 5 minutes.
-	maxKeptDuration = int64(6 * time.Minute)
-	// Rows are kept if they last for keptMoveCount moves of the start, and for minKeptDuration. The next division starts that long
-	// before they end or, if they last for twice as long, checkpointLead before. A new worker then finds them in the checkpoint.
-	keptMoveCount, minKeptDuration, checkpointLead = 3, int64(30 * time.Second), int64(100 * time.Second)
-	// minBytesPerRow is what a row of the table is assumed to take, unless the plan's rows have taken more. So the usual panels of a
-	// dashboard keep equal ranges, and share the scans for them.
-	minBytesPerRow = 12
-	// A division should keep 1/rowBudgetDivisor of the store's capacity, and a window that has twice as much loses its rows.
-	rowBudgetDivisor = 64
-)
+// A start that is not aligned cuts a leaf at each refresh, and the rows of that leaf are spread over whole row groups. So the leaves
+// ahead of it also keep their matching rows, in the spill file, and a refresh aggregates those of the cut leaf (journal/kept-rows.md).
+// Each leaf has its partial result too, so its rows can be dropped at any time.
 
-// keepsRows reports whether leaf, an element of s.leaves, is in a span that keeps rows.
-func (s *sliceSet) keepsRows(leaf *slice) bool { return s.spans[s.findSpan(leaf.Bounds.Min)].KeepsRows }
+// SpillRows moves the Rows of source to the spill file, unless they are few.
+func (s *Store) SpillRows(source *queryresult.Slice) error {
+	size := source.Rows.ComputeSize()
+	if size < minSpilledBytes {
+		return nil
+	}
+	data := make([]byte, 0, size+int64(binary.MaxVarintLen32*len(source.Rows)+2*spill.PageSize))
+	for _, piece := range source.Rows {
+		data = append(binary.AppendUvarint(data, uint64(len(piece))), piece...)
+	}
+	block, err := s.spillFile.Write(data)
+	if err == nil {
+		source.Rows, source.RowBlocks = nil, append(slices.Clip(source.RowBlocks), block)
+	}
+	return err
+}
 
-// measureKeptRows returns the number and the size of the leaves that keep rows.
-func (s *sliceSet) measureKeptRows() (leafCount int, byteCount int64) {
-	for _, covered := range s.spans {
-		if covered.KeepsRows {
-			first, end := findOverlapping(s.leaves, covered.TimeRange)
-			leafCount, byteCount = leafCount+end-first, byteCount+sumSliceSizes(s.leaves[first:end])
+// spillLeaves calls SpillRows for each leaf of set, which is not shared.
+func (s *Store) spillLeaves(set *sliceSet) error {
+	for index := range set.leaves {
+		if err := s.SpillRows(&set.leaves[index].Slice); err != nil {
+			return err
 		}
 	}
-	return leafCount, byteCount
+	return nil
 }
 
-// restrictKeptRows removes the rows before start from the leaf that it cuts, if that keeps rows.
-func (s *sliceSet) restrictKeptRows(start int64) {
-	first, end := findOverlapping(s.leaves, plan.TimeRange{Min: start, Max: start})
-	if first == end || s.leaves[first].Bounds.Min == start || !s.keepsRows(&s.leaves[first]) {
-		return
+// readRows returns all kept rows of s.
+func (s *slice) readRows() (queryresult.Partial, error) {
+	rows := slices.Clip(s.Rows)
+	for _, block := range s.RowBlocks {
+		data, err := block.Read()
+		if err != nil {
+			return nil, err
+		}
+		for len(data) > 0 {
+			length, size := binary.Uvarint(data)
+			rows, data = append(rows, data[size:][:length]), data[size:][length:]
+		}
 	}
-	leaf := &s.leaves[first]
-	first, end = findOverlapping(s.rollups, leaf.Bounds)
-	s.rollups = slices.Delete(s.rollups, first, end)
-	leaf.Bounds.Min, leaf.Partial = start, aggregate.RestrictRows(leaf.Partial, start)
+	return rows, nil
 }
 
-// withoutKeptRows returns s, or a copy with gaps in place of the spans that keep rows.
-func (s *sliceSet) withoutKeptRows() *sliceSet {
-	result := s
+func (s *slice) sumRowBytes() int64 {
+	byteCount := s.Rows.ComputeSize()
+	for _, block := range s.RowBlocks {
+		byteCount += block.GetSize()
+	}
+	return byteCount
+}
+
+// keptUsage describes the spans of a set that keep rows.
+type keptUsage struct {
+	leafCount int
+	// leafBytes is the memory of their leaves, and rowBytes the size of their rows, wherever those are.
+	leafBytes, rowBytes int64
+	duration            float64
+}
+
+func (s *sliceSet) measureKeptRows() (usage keptUsage) {
 	for _, covered := range s.spans {
-		if covered.KeepsRows {
-			if result == s {
-				result = s.clone()
+		if covered.RowWidth != 0 {
+			first, end := findOverlapping(s.leaves, covered.TimeRange)
+			usage.leafCount, usage.leafBytes = usage.leafCount+end-first, usage.leafBytes+sumSliceSizes(s.leaves[first:end])
+			for usage.duration += float64(getDuration(covered.TimeRange)) + 1; first < end; first++ {
+				usage.rowBytes += s.leaves[first].sumRowBytes()
 			}
+		}
+	}
+	return usage
+}
+
+// findKeptRange returns the longest range around time in which all spans keep rows. If there is none, it is empty and ends just before time.
+// REQUIRES: time is not math.MinInt64.
+func (s *sliceSet) findKeptRange(time int64) plan.TimeRange {
+	kept, index := plan.TimeRange{Min: time, Max: time - 1}, s.findSpan(time)
+	for next := index; next < len(s.spans) && s.spans[next].RowWidth != 0 && s.spans[next].Min-1 <= kept.Max; next++ {
+		kept = kept.Extend(s.spans[next].TimeRange)
+	}
+	for ; kept.Max >= time && index > 0 && s.spans[index-1].RowWidth != 0 && s.spans[index-1].Max == kept.Min-1; index-- {
+		kept.Min = s.spans[index-1].Min
+	}
+	return kept
+}
+
+// findRetainedStart returns the time from which s serves a window that begins at start: that of the cell which is retention earlier,
+// if the rows are kept from there on.
+func (s *sliceSet) findRetainedStart(start, retention int64) int64 {
+	if start == math.MinInt64 {
+		return start
+	}
+	kept := s.findKeptRange(start)
+	if kept.Max < start {
+		return start
+	}
+	time := max(kept.Min, subtractSaturating(start, retention))
+	return s.spans[s.findSpan(time)].GetCell(time).Min
+}
+
+// dropRows removes the rows of the cell of time and of all later ones. Their leaves remain.
+func (s *sliceSet) dropRows(time int64) {
+	if index := s.findSpan(time); index < len(s.spans) && s.spans[index].RowWidth != 0 && s.spans[index].Min < time {
+		time = s.spans[index].GetCell(time).Min
+		s.splitSpan(time)
+	}
+	for index := s.findSpan(time); index < len(s.spans); index++ {
+		s.spans[index].RowWidth = 0
+		for first, end := findOverlapping(s.leaves, s.spans[index].TimeRange); first < end; first++ {
+			s.leaves[first].Rows, s.leaves[first].RowBlocks = nil, nil
+		}
+	}
+}
+
+// withoutKeptSpans returns a copy of s with gaps in place of the spans that keep rows.
+func (s *sliceSet) withoutKeptSpans() *sliceSet {
+	result := s.clone()
+	for _, covered := range s.spans {
+		if covered.RowWidth != 0 {
 			result.removeRange(covered.TimeRange)
 		}
 	}
 	return result
 }
 
-// getKeptRowLimitLocked returns the number of the table's rows whose matches w may keep at once. Kept rows use only the capacity that
-// slices leave. Under memory pressure, it is divided equally among this worker's own tenants with sliding windows, and then among those windows.
-// A tenant's other windows divide one more such share.
-func (s *Store) getKeptRowLimitLocked(w *window) float64 {
-	budget := s.capacity / rowBudgetDivisor
-	if limit := s.getPressureThreshold(); s.size >= limit {
-		tenantCount := 0
-		for _, t := range s.tenants {
-			if t.slidingCount > 0 && !t.isFallback {
-				tenantCount++
+// findCutLeaf returns the index of the leaf that has times before and from start, or -1.
+func (s *sliceSet) findCutLeaf(start int64) int {
+	if first, end := findOverlapping(s.leaves, plan.TimeRange{Min: start, Max: start}); first < end && s.leaves[first].Bounds.Min < start {
+		return first
+	}
+	return -1
+}
+
+// readCutRows sets u.cutRows. REQUIRES: u.set covers u.bounds.
+func (u *update) readCutRows(ctx context.Context) (err error) {
+	u.cutRows = nil
+	index := u.set.findCutLeaf(u.start)
+	if index < 0 {
+		return nil
+	}
+	leaf, covered := &u.set.leaves[index], u.set.spans[u.set.findSpan(u.start)]
+	if u.cutRows, err = leaf.readRows(); err != nil || covered.Width <= covered.RowWidth || leaf.sumRowBytes() <= maxUnsplitBytes {
+		return err
+	}
+	parts := &sliceSet{spans: []span{covered}}
+	parts.spans[0].TimeRange, parts.spans[0].Width = covered.GetCell(u.start), covered.RowWidth
+	if parts.leaves, err = u.splitRows(ctx, u.cutRows, parts.spans[0].GridSpan, leaf.OldestRevision); err != nil {
+		return err
+	}
+	if u.cutRows, index = nil, parts.findCutLeaf(u.start); index >= 0 {
+		u.cutRows = parts.leaves[index].Rows
+	}
+	u.set.replaceRange(parts.spans[0].TimeRange, parts)
+	return nil
+}
+
+// splitRows returns a leaf for each cell of cells that has pieces of rows.
+func (u *update) splitRows(ctx context.Context, rows queryresult.Partial, cells plan.GridSpan, oldestRevision int64) (leaves []slice, err error) {
+	parts := map[int64]*queryresult.Slice{}
+	for _, piece := range rows {
+		bounds, err := aggregate.GetRowBounds(piece)
+		if err != nil || !cells.Contains(bounds) || !cells.GetCell(bounds.Min).Contains(bounds) {
+			return nil, codec.ErrMalformedPartial
+		}
+		cellStart := cells.GetCell(bounds.Min).Min
+		if parts[cellStart] == nil {
+			parts[cellStart] = &queryresult.Slice{Bounds: bounds, OldestRevision: oldestRevision}
+		}
+		// A copy does not retain the other cells' rows.
+		part := parts[cellStart]
+		part.Bounds, part.Rows = part.Bounds.Extend(bounds), append(part.Rows, slices.Clone(piece))
+	}
+	whole := *u.Plan
+	whole.TimeRange = cells.TimeRange
+	err = u.compute(ctx, func(thread *worker.Thread) error {
+		for _, cellStart := range slices.Sorted(maps.Keys(parts)) {
+			part := parts[cellStart]
+			err := mergePartial(thread, &whole, part.Rows, func(executor *exec.Executor) (err error) {
+				part.Partial, err = executor.EncodePartial()
+				return err
+			})
+			if err != nil {
+				return err
 			}
+			leaves = append(leaves, newSlice(*part))
 		}
-		windowCount := w.owner.slidingCount
-		if !w.isSliding {
-			windowCount = w.owner.byUse.Len()
-		}
-		budget = min(budget, (limit-(s.size-s.keptRowBytes))/int64(max(tenantCount, 1)*max(windowCount, 1)))
-	}
-	return float64(budget) / max(w.bytesPerRow, minBytesPerRow)
-}
-
-// getKeptDuration returns how many nanoseconds of rows to keep at once, or 0 if they would not last for keptMoveCount refreshes.
-func (u *update) getKeptDuration() int64 {
-	set := u.set
-	if set.alignment >= widths[0] || set.rowsPerSecond == 0 || u.keptRowLimit <= 0 || u.Plan.ListInputFields() == nil {
-		return 0
-	}
-	duration := min(int64(min(u.keptRowLimit/set.rowsPerSecond*float64(time.Second), float64(maxKeptDuration))), clipToPast(u.bounds, time.Now())/3)
-	if duration < u.getMinKeptDuration() {
-		return 0
-	}
-	return duration
-}
-
-func (u *update) getMinKeptDuration() int64 {
-	return max(keptMoveCount*min(u.startMove, maxKeptDuration), minKeptDuration)
-}
-
-// divideGap returns the spans that cover gap. A long gap at a start that is likely to slide begins with kept rows.
-func (u *update) divideGap(gap plan.TimeRange) plan.Grid {
-	if u.width != 0 {
-		return plan.Grid{{TimeRange: gap, Width: u.width, KeepsRows: u.keepsRows}}
-	}
-	r := u.resolution
-	if gap.Min == u.bounds.Min && isLikelyToSlide(u.bounds, time.Now()) {
-		if duration := u.getKeptDuration(); duration > 0 && getDuration(gap) > 2*uint64(duration) {
-			r.bounds.Min = getAlignedCell(gap.Min+duration, widths[0]).Min
-			kept := plan.GridSpan{TimeRange: plan.TimeRange{Min: gap.Min, Max: r.bounds.Min - 1}, Width: widths[0], KeepsRows: true}
-			return append(plan.Grid{kept}, r.divideGap(u.set, plan.TimeRange{Min: r.bounds.Min, Max: gap.Max})...)
-		}
-	}
-	return r.divideGap(u.set, gap)
-}
-
-// findRowsToKeep returns the cells, of up to duration in all, that follow the kept rows, unless those extend lead beyond start.
-// REQUIRES: s covers the times from start to start + lead + duration.
-func (s *sliceSet) findRowsToKeep(start, lead, duration int64) (cells plan.GridSpan, exists bool) {
-	cells.Min, cells.Width, cells.KeepsRows = start, widths[0], true
-	for index := s.findSpan(start); index < len(s.spans) && s.spans[index].KeepsRows; index++ {
-		cells.Min = s.spans[index].Max + 1
-	}
-	if cells.Min-start >= lead {
-		return cells, false
-	}
-	end := cells.Min + duration
-	cells.Max = s.spans[s.findSpan(end)].GetCell(end).Min - 1
-	return cells, cells.Max >= cells.Min
-}
-
-// noteKeptRowsLocked records what the rows of a division have cost, for the length of the next.
-func (w *window) noteKeptRowsLocked(divided *sliceSet) {
-	var duration float64
-	for _, covered := range divided.spans {
-		duration += float64(getDuration(covered.TimeRange)) + 1
-	}
-	_, byteCount := divided.measureKeptRows()
-	w.bytesPerRow = float64(byteCount) / max(divided.rowsPerSecond*duration/float64(time.Second), 1)
+		return nil
+	})
+	return leaves, err
 }

@@ -1,6 +1,7 @@
 package timeslice_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -70,6 +71,50 @@ func TestKeptRowsThatExceedTheirBudgetLeaveTheSlices(t *testing.T) {
 		}
 		require.Greater(x.t, readlessCount, 20, "later divisions keep shorter ranges")
 	})
+}
+
+// Each half hour of the history is in three overlapping files with one row group. The rows of a minute exceed a window's memory.
+func TestWorkersScanEachRowAboutTwiceUnderMemoryPressure(t *testing.T) {
+	for name, test := range map[string]struct {
+		spillBytes int64
+		maxRatio   float64
+	}{
+		"the rows of a row group fit": {256 << 20, 2.2},
+		"a sixth of them fits":        {512 << 10, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const rowsPerSecond, interval = 20, 20 * time.Second
+			timeslice.ScaleKeptRows(t, 10_000)
+			config := defaultConfig
+			config.CacheBytes, config.SpillBytes = 2<<20, test.spillBytes
+			runWithTable(t, 1, config, func(x *testTable) {
+				for range 3 {
+					x.commitHistory(90*time.Minute, 3, rowsPerSecond*1800/3)
+				}
+				x.delayListings()
+				time.Sleep(time.Millisecond) // The simulated clock starts at an aligned time.
+				var scannedCount, firstEventCount float64
+				for step := range 30 + 90 {
+					// The half hour from minute 10 on has one division for each row.
+					if step == 30 {
+						scannedCount, firstEventCount = -x.sumMetric("zorvane_query_rows_scanned_total"), float64(x.eventCount)
+					}
+					requests := newDashboardRequests(panel{window: 90 * time.Minute, bucket: 1}, []string{panelStatements[0], panelStatements[2], panelStatements[3]})
+					if step < 30 && step%10 == 9 {
+						x.checkDashboard(requests)
+					} else {
+						_, errs := x.runTogether(requests)
+						require.NoError(x.t, errors.Join(errs...))
+					}
+					time.Sleep(interval + time.Duration(x.random.IntN(1e8)))
+					x.commitEvents(rowsPerSecond*int(interval/time.Second), 0, interval/2)
+				}
+				scannedCount += x.sumMetric("zorvane_query_rows_scanned_total")
+				require.Less(x.t, scannedCount/(float64(x.eventCount)-firstEventCount), test.maxRatio)
+				x.checkDashboard(newDashboardRequests(panel{window: 90 * time.Minute, bucket: 1}, panelStatements[:1]))
+			})
+		})
+	}
 }
 
 func TestNewWorkersFindKeptRowsInTheCheckpoint(t *testing.T) {

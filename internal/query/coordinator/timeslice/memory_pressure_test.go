@@ -39,31 +39,6 @@ func openSlidingWindow(t *testing.T, store *Store, tenantID string, planNumber, 
 	return openLastHour(t, store, tenantID, planNumber, byteCount, options)
 }
 
-func TestOnlySlidingWindowsOfOwnTenantsShareTheMemoryForKeptRows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := newSweptStore()
-		var panel *window
-		for number := range 40 {
-			panel = openSlidingWindow(t, store, fmt.Sprint("dashboard-", number/8), number, 0, OpenOptions{})
-		}
-		for number := range 100 {
-			openLastHour(t, store, "dashboard-4", 100+number, 0, OpenOptions{})
-			openLastHour(t, store, fmt.Sprint("search-", number), 0, 0, OpenOptions{})
-			openSlidingWindow(t, store, fmt.Sprint("copy-", number), 0, 0, OpenOptions{IsFallback: true})
-		}
-		const freeBytes = 40 * 1000 * minBytesPerRow
-		store.size, store.keptRowBytes = store.capacity/4*3, freeBytes
-		require.InDelta(t, 1000, store.getKeptRowLimitLocked(panel), 0.1)
-
-		for range 4 {
-			store.removeWindowLocked(panel.owner.byUse.Front().Value.(*window))
-		}
-		store.size = store.capacity / 4 * 3
-		store.keptRowBytes /= 2
-		require.InDelta(t, 1000, store.getKeptRowLimitLocked(panel), 0.1, "half of the memory for half of the tenant's windows")
-	})
-}
-
 func TestIdleWindowsAreDroppedOnlyUnderMemoryPressure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newSweptStore()
@@ -78,9 +53,9 @@ func TestIdleWindowsAreDroppedOnlyUnderMemoryPressure(t *testing.T) {
 		require.Equal(t, size, store.GetSize())
 
 		panel := openSlidingWindow(t, store, "active", 0, 100<<10, OpenOptions{})
-		require.LessOrEqual(t, store.getKeptRowLimitLocked(panel), 0.0)
+		require.GreaterOrEqual(t, store.GetSize(), store.getPressureThreshold())
 		store.writeCheckpoints(t.Context())
-		require.Positive(t, store.getKeptRowLimitLocked(panel))
+		require.Less(t, store.GetSize(), store.getPressureThreshold())
 		require.Equal(t, 6, store.tenants[tenant.Ref{ID: "idle"}].byUse.Len())
 		require.NotNil(t, panel.element)
 		require.NotNil(t, updating.element)
@@ -114,15 +89,4 @@ func TestWindowsOlderThanAnotherWorkersCheckpointAreDroppedUnderMemoryPressure(t
 			require.NotNil(t, w.element, w.owner.tenant.ID)
 		}
 	})
-}
-
-func TestWindowsThatDoNotSlideDivideOneShareOfKeptRows(t *testing.T) {
-	const windowCount, freeBytes = 100, 100_000
-	s, owner := &Store{capacity: 64 << 20, keptRowBytes: freeBytes}, &tenantWindows{}
-	s.size = s.getPressureThreshold()
-	w := &window{owner: owner, bytesPerRow: 100}
-	for range windowCount {
-		owner.byUse.PushBack(w)
-	}
-	require.InDelta(t, freeBytes, windowCount*s.getKeptRowLimitLocked(w)*w.bytesPerRow, 1)
 }

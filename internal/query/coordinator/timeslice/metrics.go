@@ -21,6 +21,8 @@ func newMetrics(s *Store, registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "zorvane_query_slice_" + name + "_total", Help: help})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_slice_bytes", Help: "Memory of the slices of repeated queries."}, func() float64 { return float64(s.GetSize()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_slice_spill_bytes", Help: "Disk space of the rows that are kept ahead of the starts of repeated queries."},
+		func() float64 { return float64(s.spillFile.GetUsedBytes()) })
 	return &metrics{
 		updates: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zorvane_query_slice_updates_total", Help: "Updates of slices, by kind (refresh, fill or division) and result (ok, cancelled or failed).",

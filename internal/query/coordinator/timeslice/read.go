@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime/debug"
 	"time"
 
@@ -44,7 +45,7 @@ type Request struct {
 	Preview func(covered plan.TimeRange, partials []queryresult.Partial)
 }
 
-// Result holds partial results whose merge is that of a scan of the snapshot.
+// Result holds partial results whose merge by an executor of Request.Plan is that of a scan of the snapshot.
 type Result struct {
 	// Listing has no Files.
 	Listing  catalogclient.Listing
@@ -92,6 +93,7 @@ type waiter struct {
 	window     *window
 	addedAt    time.Time
 	allowStale bool
+	bounds     plan.TimeRange
 	// dropped gets the query's error when another query removes it from the tenant's waiters.
 	dropped   chan error
 	element   *list.Element
@@ -123,7 +125,7 @@ func (w *Window) Read(ctx context.Context, request Request) (*Result, error) {
 		go func() {
 			defer cancel()
 			tuning.GrowStack()
-			result, err := w.runUpdate(updateCtx, request, func() { close(startedFill) })
+			result, err := w.runUpdate(updateCtx, request, ctx.Done(), func() { close(startedFill) })
 			outcomes <- outcome{result, err}
 		}()
 	}
@@ -195,7 +197,7 @@ func (w *Window) addWaiter(request Request) (*waiter, error) {
 			break
 		}
 	}
-	added := &waiter{window: w.window, addedAt: time.Now(), allowStale: request.AllowStale, dropped: make(chan error, 1), reacquire: request.ReleaseSlot()}
+	added := &waiter{window: w.window, addedAt: time.Now(), allowStale: request.AllowStale, bounds: request.Plan.TimeRange, dropped: make(chan error, 1), reacquire: request.ReleaseSlot()}
 	added.element = waiters.PushBack(added)
 	return added, nil
 }
@@ -258,11 +260,22 @@ func (w *Window) preview(request Request, earlierStepCount int) {
 			return
 		}
 	}
-	request.Preview(covered, set.listPartials())
+	request.Preview(covered, set.listPartials(math.MinInt64))
 }
 
-// runUpdate runs steps until the window covers the range of request. REQUIRES: the caller has taken the lock, which this releases.
-func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) (result *Result, err error) {
+// findNextBoundsLocked returns the range of the query that will update w next.
+func (w *window) findNextBoundsLocked() plan.TimeRange {
+	for element := w.owner.waiters.Front(); element != nil; element = element.Next() {
+		if waiting := element.Value.(*waiter); waiting.window == w {
+			return waiting.bounds
+		}
+	}
+	return w.bounds
+}
+
+// runUpdate runs steps until the window covers the range of request or, once queryDone is closed, that of the next query.
+// REQUIRES: the caller has taken the lock, which this releases.
+func (w *Window) runUpdate(ctx context.Context, request Request, queryDone <-chan struct{}, onFill func()) (result *Result, err error) {
 	s, shared, start := w.store, w.window, time.Now()
 	defer func() {
 		s.mutex.Lock()
@@ -277,8 +290,8 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	defer s.recoverPanic(&err)
 	s.mutex.Lock()
 	u := &update{
-		Request: request, store: s, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
-		maxLeafBytes: s.getMaxLeafBytesLocked(shared), keptRowLimit: s.getKeptRowLimitLocked(shared), startMove: w.startMove, onFill: onFill, isFallback: shared.owner.isFallback,
+		Request: request, store: s, window: shared, start: request.Plan.TimeRange.Min, set: shared.takeOverDivisionLocked(request.Plan.TimeRange.Min), bounds: request.Plan.TimeRange,
+		maxLeafBytes: s.getMaxLeafBytesLocked(shared), keptHorizon: s.getKeptHorizonLocked(shared), startMove: w.startMove, onFill: onFill, isFallback: shared.owner.isFallback,
 	}
 	isBypassed := time.Now().Before(shared.bypassUntil)
 	s.mutex.Unlock()
@@ -296,6 +309,12 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 	wasSeed := len(u.set.leaves) <= 1 && u.set.cutoff == nil
 	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
 		s.mutex.Lock()
+		select {
+		case <-queryDone:
+			u.bounds = shared.findNextBoundsLocked()
+			u.start = u.bounds.Min
+		default:
+		}
 		shared.startedStepCount++
 		u.skipsGaps, shared.hasNewPreviewer = shared.hasNewPreviewer && u.hasRunStep && !u.skipsGaps, false
 		s.mutex.Unlock()
@@ -320,11 +339,11 @@ func (w *Window) runUpdate(ctx context.Context, request Request, onFill func()) 
 		}
 	}
 	w.startDivision(ctx, u)
-	if request.Snapshot != 0 && u.listing.Snapshot != request.Snapshot {
+	if request.Snapshot != 0 && u.listing.Snapshot != request.Snapshot || (plan.TimeRange{Min: u.start, Max: u.bounds.Max}) != request.Plan.TimeRange {
 		return nil, ErrSnapshotPassed
 	}
-	result = &Result{Listing: u.listing, Partials: u.set.listPartials(), Stats: u.stats}
-	result.Stats.PresentFields, result.HasFiles = u.set.findFields(u.bounds)
+	result = &Result{Listing: u.listing, Partials: append(u.set.listPartials(u.start), u.cutRows), Stats: u.stats}
+	result.Stats.PresentFields, result.HasFiles = u.set.findFields(request.Plan.TimeRange)
 	return result, nil
 }
 

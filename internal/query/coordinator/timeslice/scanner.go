@@ -23,6 +23,8 @@ type Job struct {
 	IsFirstStep bool
 	// IsDivision is set if no query waits for the job.
 	IsDivision bool
+	// CutsStart is set if the job keeps the rows at the start. RowCount omits the other rows of their row groups.
+	CutsStart bool
 
 	cause scanCause
 }

@@ -36,10 +36,10 @@ func newSlice(source queryresult.Slice) slice {
 	return slice{Slice: source, mergedSize: source.Partial.ComputeSize()}
 }
 
-// concatenateSlices returns the merge of parts, which it does not modify. REQUIRES: parts is not empty.
+// concatenateSlices returns the merge of parts, which it does not modify, without their kept rows. REQUIRES: parts is not empty.
 func concatenateSlices(parts ...slice) slice {
 	result := parts[0]
-	result.Partial = slices.Clip(result.Partial)
+	result.Partial, result.Rows, result.RowBlocks = slices.Clip(result.Partial), nil, nil
 	for _, part := range parts[1:] {
 		result.Bounds, result.OldestRevision = result.Bounds.Extend(part.Bounds), min(result.OldestRevision, part.OldestRevision)
 		result.Partial, result.appendedCount = append(result.Partial, part.Partial...), result.appendedCount+1+part.appendedCount
@@ -59,7 +59,8 @@ func findOverlapping(list []slice, bounds plan.TimeRange) (first, end int) {
 
 func sumSliceSizes(list []slice) (byteCount int64) {
 	for index := range list {
-		byteCount += sliceOverhead + pieceOverhead*int64(len(list[index].Partial)) + list[index].Partial.ComputeSize()
+		s := &list[index]
+		byteCount += sliceOverhead*int64(1+len(s.RowBlocks)) + pieceOverhead*int64(len(s.Partial)+len(s.Rows)) + s.Partial.ComputeSize() + s.Rows.ComputeSize()
 	}
 	return byteCount
 }
@@ -71,7 +72,7 @@ func sumSliceSizes(list []slice) (byteCount int64) {
 //  2. The leaves in a span hold exactly the matching events that the table had there at the span's snapshot. They name no file,
 //     so compaction cannot invalidate them.
 //  3. A rollup is the merge of the leaves within its bounds, and overlaps no other leaf.
-//  4. The leaves in a span with KeepsRows have only pieces of aggregate.KeptRows.
+//  4. A leaf in a span with a RowWidth also has each of its events as a kept row. No other slice has kept rows.
 type sliceSet struct {
 	spans           []span
 	leaves, rollups []slice
@@ -79,8 +80,6 @@ type sliceSet struct {
 	fieldBounds map[int]plan.TimeRange
 	// alignment divides each start of the window in this process. It is 0 before the first.
 	alignment int64
-	// rowsPerSecond estimates the rate of the table at the start of the window. It is 0 until an update has listed those files.
-	rowsPerSecond float64
 	// updatedAt is the wall time of the last update, in Unix nanoseconds.
 	updatedAt int64
 	// cutoff, unless nil, is the time of the last row that a plan with a TimeOrder needs. Its only leaf may lack older ones.
@@ -148,7 +147,7 @@ func (s *sliceSet) joinSpans() {
 	joined := s.spans[:0]
 	for _, next := range s.spans {
 		if last := len(joined) - 1; last >= 0 && joined[last].Max+1 == next.Min && joined[last].Width == next.Width && next.Width != 0 &&
-			joined[last].KeepsRows == next.KeepsRows && joined[last].Snapshot == next.Snapshot {
+			joined[last].RowWidth == next.RowWidth && joined[last].Snapshot == next.Snapshot {
 			joined[last].Max = next.Max
 		} else {
 			joined = append(joined, next)
@@ -171,9 +170,9 @@ func (s *sliceSet) removeRange(bounds plan.TimeRange) {
 	s.spans = slices.DeleteFunc(s.spans, func(covered span) bool { return bounds.Contains(covered.TimeRange) })
 }
 
-// restrictRange removes what is outside bounds, and the leaves that it cuts, except one at its start that keeps rows.
+// restrictRange removes what is outside bounds, and the leaves that it cuts.
 func (s *sliceSet) restrictRange(bounds plan.TimeRange) {
-	if s.restrictKeptRows(bounds.Min); bounds.Min > math.MinInt64 {
+	if bounds.Min > math.MinInt64 {
 		s.removeRange(plan.TimeRange{Min: math.MinInt64, Max: bounds.Min - 1})
 	}
 	if bounds.Max < math.MaxInt64 {
@@ -220,7 +219,11 @@ func (s *sliceSet) invalidate(history catalogclient.TableHistory) bool {
 func (s *sliceSet) addSlice(source queryresult.Slice) {
 	added := newSlice(source)
 	first, end := findOverlapping(s.leaves, s.spans[s.findSpan(added.Bounds.Min)].GetCell(added.Bounds.Min))
-	leaf := concatenateSlices(append(slices.Clone(s.leaves[first:end]), added)...)
+	parts := append(slices.Clone(s.leaves[first:end]), added)
+	leaf := concatenateSlices(parts...)
+	for _, part := range parts {
+		leaf.Rows, leaf.RowBlocks = append(leaf.Rows, part.Rows...), append(leaf.RowBlocks, part.RowBlocks...)
+	}
 	firstRollup, rollupEnd := findOverlapping(s.rollups, leaf.Bounds)
 	if firstRollup == len(s.rollups) && firstRollup > 0 && first == end && s.rollups[firstRollup-1].Bounds.Max >= s.leaves[first-1].Bounds.Max {
 		firstRollup-- // The last rollup takes the new leaves that follow it.
@@ -234,14 +237,15 @@ func (s *sliceSet) addSlice(source queryresult.Slice) {
 }
 
 // addRollups groups each run of leaves that has no rollup into 1, 2, 4 and so on. A refresh then merges a logarithmic number of
-// partial results, and a sliding start dissolves a large rollup only after it has passed as many leaves.
-func (s *sliceSet) addRollups() {
+// partial results, and a sliding start dissolves a large rollup only after it has passed as many leaves. Those that begin before start get none.
+func (s *sliceSet) addRollups(start int64) {
 	const maxRollupCount = 32
 	if len(s.rollups) > maxRollupCount {
 		s.rollups = nil
 	}
+	s.rollups = slices.DeleteFunc(s.rollups, func(rollup slice) bool { return rollup.Bounds.Min < start })
 	var rollups []slice
-	s.visitRuns(func(run []slice) {
+	s.visitRuns(start, func(run []slice) {
 		for count := 1; len(run) > 0; count, run = 2*count, run[min(count, len(run)):] {
 			if group := run[:min(count, len(run))]; len(group) > 1 {
 				rollup := concatenateSlices(group...)
@@ -253,9 +257,10 @@ func (s *sliceSet) addRollups() {
 	s.rollups = rollups
 }
 
-// visitRuns passes each leaf, in order of time, either in a run to visitLeaves or as a part of its rollup.
-func (s *sliceSet) visitRuns(visitLeaves func([]slice), visitRollup func(slice)) {
-	leaves := s.leaves
+// visitRuns passes each leaf that begins at start or later, in order of time, either in a run to visitLeaves or as a part of its rollup.
+// REQUIRES: no rollup begins before start.
+func (s *sliceSet) visitRuns(start int64, visitLeaves func([]slice), visitRollup func(slice)) {
+	leaves := s.leaves[sort.Search(len(s.leaves), func(index int) bool { return s.leaves[index].Bounds.Min >= start }):]
 	for _, rollup := range s.rollups {
 		first, end := findOverlapping(leaves, rollup.Bounds)
 		visitLeaves(leaves[:first])
@@ -265,9 +270,9 @@ func (s *sliceSet) visitRuns(visitLeaves func([]slice), visitRollup func(slice))
 	visitLeaves(leaves)
 }
 
-// listPartials returns partial results whose merge is that of all leaves.
-func (s *sliceSet) listPartials() (partials []queryresult.Partial) {
-	s.visitRuns(func(run []slice) {
+// listPartials returns partial results whose merge is that of the leaves of visitRuns.
+func (s *sliceSet) listPartials(start int64) (partials []queryresult.Partial) {
+	s.visitRuns(start, func(run []slice) {
 		for index := range run {
 			partials = append(partials, run[index].Partial)
 		}

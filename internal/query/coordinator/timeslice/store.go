@@ -23,6 +23,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/spill"
 	"github.com/zorvane/zorvane/internal/query/checkpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -74,30 +75,34 @@ type Dependencies struct {
 	UsesCheckpoints func() bool
 	// EngineVersion differs between releases whose plans or partial results do.
 	EngineVersion string
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// SpillDirectory gets a file of up to SpillBytes for kept rows. With 0 bytes, none are kept.
+	SpillDirectory string
+	SpillBytes     int64
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Store holds the windows of all tenants that a worker coordinates. It is safe for concurrent use.
 //
 // Invariants:
 //  1. size is the sum of the windows' sizes, and at most capacity.
-//  2. Eviction first drops kept rows. It then takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
-//     Tenants with isFallback go before the others. From the pressure threshold on, Run drops unused windows, so that they do not displace kept rows.
+//  2. Eviction takes an idle window of any tenant, and otherwise one of the tenant with the most bytes per unit of weight.
+//     Tenants with isFallback go before the others. From the pressure threshold on, Run drops unused windows.
 type Store struct {
 	Dependencies
-	capacity int64
-	metrics  *metrics
+	capacity  int64
+	metrics   *metrics
+	spillFile *spill.File
 	// readBytes holds the size of each checkpoint that is being read.
 	readBytes *semaphore.Weighted
 	// isDirectoryListed is closed once the first listing of the checkpoints has ended.
 	isDirectoryListed chan struct{}
 
 	mutex sync.Mutex // guards the fields below, and those of all tenantWindows and windows
-	// size includes keptRowBytes, which is that of keepingWindows.
-	size, keptRowBytes int64
-	keepingWindows     map[*window]struct{}
-	tenants            map[tenant.Ref]*tenantWindows
+	// keptBytes sums that of keepingWindows, which are those that keep rows or have reserved space for them.
+	size, keptBytes int64
+	keepingWindows  map[*window]struct{}
+	tenants         map[tenant.Ref]*tenantWindows
 	// directory has each tenant's checkpoints, newest first, as of the last listing.
 	directory map[tenant.Ref][]checkpoint.Object
 }
@@ -112,8 +117,9 @@ type tenantWindows struct {
 	// abandonedCount is the number of running updates whose client has left.
 	abandonedCount int
 	divisionCount  int
-	// slidingCount is the number of windows with isSliding.
-	slidingCount int
+	// keepingStart is when the divisions that wait for keepingDelay start.
+	keepingStart time.Time
+	horizon      tenantHorizon
 	// isFallback is OpenOptions.IsFallback of the last query. The windows are then copies, which get no checkpoint.
 	isFallback bool
 	checkpointState
@@ -128,27 +134,24 @@ type window struct {
 	usedAt time.Time
 	// isRepeated is set by the second query, or with isPanel if the first ran beside another of the same range.
 	isRepeated, isPanel bool
-	// isSliding is set by a query of a panel, or by one that advances the start.
-	isSliding bool
 	// firstQueryDone is closed when the first query ends. It is nil once there was another.
 	firstQueryDone <-chan struct{}
 	// mayBePanel is set if the first query could be a fill.
 	mayBePanel  bool
 	bypassUntil time.Time
 	set         *sliceSet
-	// size includes keptRowBytes. bytesPerRow is what the last division has kept for each row of the table.
-	size, keptRowBytes int64
-	bytesPerRow        float64
+	size        int64
 	// element is in owner.byUse, or nil after eviction.
 	element *list.Element
 	updateState
+	keptAccount
 }
 
 // NewStore returns a store of capacity bytes. With a capacity of zero, it opens no window.
 func NewStore(capacity int64, dependencies Dependencies) *Store {
 	s := &Store{
 		Dependencies: dependencies, capacity: capacity, tenants: map[tenant.Ref]*tenantWindows{}, keepingWindows: map[*window]struct{}{},
-		isDirectoryListed: make(chan struct{}),
+		isDirectoryListed: make(chan struct{}), spillFile: spill.NewFile(dependencies.SpillDirectory, dependencies.SpillBytes),
 	}
 	s.metrics, s.readBytes = newMetrics(s, dependencies.Metrics), semaphore.NewWeighted(maxCheckpointBytes)
 	return s
@@ -217,10 +220,6 @@ func (s *Store) Open(ctx context.Context, owner tenant.Tenant, p *plan.Plan, opt
 		t.byUse.MoveToBack(w.element)
 	}
 	opened := &Window{IsRepeated: w.isRepeated, IsBypassed: now.Before(w.bypassUntil), store: s, window: w, startMove: subtractSaturating(p.TimeRange.Min, w.bounds.Min)}
-	if !w.isSliding && (w.isPanel || opened.startMove > 0) {
-		w.isSliding = true
-		t.slidingCount++
-	}
 	w.bounds, w.usedAt = p.TimeRange, now
 	return opened
 }
@@ -280,7 +279,7 @@ func borrowSlices(windows []*window, p *plan.Plan, now time.Time) *sliceSet {
 	for _, w := range windows {
 		set, duration := w.set.clone(), int64(0)
 		if set.alignment = 0; p.TimeOrder == plan.Unordered {
-			set.restrictRange(p.TimeRange)
+			set.restrictRange(plan.TimeRange{Min: set.findRetainedStart(p.TimeRange.Min, 0), Max: p.TimeRange.Max})
 		}
 		for _, covered := range set.spans {
 			if covered.Overlaps(p.TimeRange) && covered.Min < now.UnixNano() {
@@ -295,7 +294,7 @@ func borrowSlices(windows []*window, p *plan.Plan, now time.Time) *sliceSet {
 }
 
 func (s *Store) addWindowLocked(t *tenantWindows, key plan.CacheKey, bounds plan.TimeRange, usedAt time.Time) *window {
-	w := &window{owner: t, key: key, bounds: bounds, usedAt: usedAt, set: &sliceSet{}, updateState: newUpdateState()}
+	w := &window{owner: t, key: key, bounds: bounds, usedAt: usedAt, set: &sliceSet{}, updateState: newUpdateState(), keptAccount: keptAccount{createdAt: time.Now()}}
 	w.element, t.plans[key] = t.byUse.PushBack(w), append(t.plans[key], w)
 	if windows := t.plans[key]; len(windows) > maxWindowsPerPlan {
 		s.removeWindowLocked(slices.MinFunc(windows[:maxWindowsPerPlan], func(a, b *window) int { return a.usedAt.Compare(b.usedAt) }))
@@ -305,49 +304,38 @@ func (s *Store) addWindowLocked(t *tenantWindows, key plan.CacheKey, bounds plan
 
 func (s *Store) removeWindowLocked(w *window) {
 	t := w.owner
-	if t.byUse.Remove(w.element); w.isSliding {
-		t.slidingCount--
-	}
+	t.byUse.Remove(w.element)
 	if t.plans[w.key] = slices.DeleteFunc(t.plans[w.key], func(other *window) bool { return other == w }); len(t.plans[w.key]) == 0 {
 		delete(t.plans, w.key)
 	}
-	s.resizeWindowLocked(w, 0, 0)
+	s.resizeWindowLocked(w, 0)
 	w.element = nil
+	s.setKeptBytesLocked(w, 0, 0)
 }
 
-func (s *Store) resizeWindowLocked(w *window, size, keptRowBytes int64) {
+func (s *Store) resizeWindowLocked(w *window, size int64) {
 	s.size, w.owner.size, w.size = s.size+size-w.size, w.owner.size+size-w.size, size
-	s.keptRowBytes, w.keptRowBytes = s.keptRowBytes+keptRowBytes-w.keptRowBytes, keptRowBytes
-	if keptRowBytes > 0 {
-		s.keepingWindows[w] = struct{}{}
-	} else {
-		delete(s.keepingWindows, w)
-	}
 }
 
 // publishLocked makes set the content of w, and evicts windows if necessary. It reports false if w is too large or was evicted.
 func (s *Store) publishLocked(w *window, set *sliceSet) bool {
-	_, keptRowBytes := set.measureKeptRows()
-	if keptRowBytes > 2*s.capacity/rowBudgetDivisor {
-		set, keptRowBytes = set.withoutKeptRows(), 0
-	}
 	size := set.computeSize()
-	fits := size-keptRowBytes <= s.capacity/windowSizeDivisor
+	if size > s.capacity/windowSizeDivisor && set.measureKeptRows().leafCount > 0 {
+		// The next update fills those times with fewer leaves.
+		set, w.horizonLimit, w.horizonLimitEnd = set.withoutKeptSpans(), 0, time.Now().Add(bypassDuration)
+		size = set.computeSize()
+	}
+	fits := size <= s.capacity/windowSizeDivisor
 	if !fits {
-		set, size, keptRowBytes, w.bypassUntil = &sliceSet{}, 0, 0, time.Now().Add(bypassDuration)
+		set, size, w.bypassUntil = &sliceSet{}, 0, time.Now().Add(bypassDuration)
 		s.metrics.bypasses.Inc()
 	}
 	if w.set = set; w.element == nil {
 		return false
 	}
-	s.resizeWindowLocked(w, size+windowOverhead, keptRowBytes)
-	for other := range s.keepingWindows {
-		if s.size <= s.capacity {
-			break
-		}
-		other.set = other.set.withoutKeptRows()
-		s.resizeWindowLocked(other, other.set.computeSize()+windowOverhead, 0)
-	}
+	s.resizeWindowLocked(w, size+windowOverhead)
+	s.accountRowsLocked(w)
+	s.trimKeptRowsLocked()
 	for s.size > s.capacity {
 		s.removeWindowLocked(s.selectVictimLocked())
 		s.metrics.evictions.Inc()
@@ -391,7 +379,7 @@ func (t *tenantWindows) getWeight() float64 { return cmp.Or(t.tenant.Limits.Weig
 // and the rollups come on top. In a store that is half full, a tenant over its share gets wider leaves before any is evicted.
 func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 	maxBytes := s.capacity / windowSizeDivisor / 4
-	if s.size-s.keptRowBytes < s.capacity/2 {
+	if s.size < s.capacity/2 {
 		return maxBytes
 	}
 	var totalWeight float64
@@ -403,10 +391,10 @@ func (s *Store) getMaxLeafBytesLocked(w *window) int64 {
 	var repeatedBytes, repeatedCount int64
 	for element := w.owner.byUse.Front(); element != nil; element = element.Next() {
 		if other := element.Value.(*window); other.isRepeated && time.Since(other.usedAt) < idleAge {
-			repeatedBytes, repeatedCount = repeatedBytes+other.size-other.keptRowBytes, repeatedCount+1
+			repeatedBytes, repeatedCount = repeatedBytes+other.size, repeatedCount+1
 		}
 	}
-	// The rest of the capacity is for leaves that are not merged yet, new windows and kept rows.
+	// The rest of the capacity is for leaves that are not merged yet, new windows and the leaves of kept rows.
 	if share := int64(float64(s.capacity/2) * w.owner.getWeight() / max(totalWeight, w.owner.getWeight())); repeatedBytes > share {
 		return min(maxBytes, share/repeatedCount)
 	}

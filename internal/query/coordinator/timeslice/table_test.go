@@ -9,11 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/checkpoint"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -25,7 +27,7 @@ import (
 var (
 	owner         = tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.DefaultLimits()}
 	logs          = packmeta.Stream{Tenant: owner.Ref(), Table: tenant.Logs}
-	defaultConfig = worker.Config{CPUSlots: 2, MemoryBytes: 4 << 30, CacheBytes: 256 << 20}
+	defaultConfig = worker.Config{CPUSlots: 2, MemoryBytes: 4 << 30, CacheBytes: 256 << 20, SpillBytes: 256 << 20}
 )
 
 const sumSQL = "SELECT count(*), sum(sequence) FROM logs"
@@ -38,6 +40,8 @@ type testTable struct {
 	cluster     *coordinatortest.Cluster
 	stopWorkers context.CancelFunc
 	eventCount  int64
+	// registries has the metrics of each worker that was ever started.
+	registries []*prometheus.Registry
 }
 
 // runWithTable runs test in a synctest bubble. A pooled zstd decoder has a channel, whose use outside the bubble that created it
@@ -47,7 +51,9 @@ func runWithTable(t *testing.T, seed uint64, config worker.Config, test func(*te
 	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		table := &testTable{t: t, random: rand.New(rand.NewPCG(seed, 0)), storage: coordinatortest.NewStorage(), stopWorkers: func() {}}
-		table.cluster = coordinatortest.NewCluster(table.storage, 2, config)
+		table.cluster = coordinatortest.NewCluster(table.storage, 2, config, func(dependencies *coordinator.Dependencies) {
+			table.registries = append(table.registries, dependencies.Metrics.(*prometheus.Registry))
+		})
 		table.replaceWorkers()
 		defer time.Sleep(10 * time.Minute) // Abandoned updates end.
 		defer func() { table.stopWorkers() }()
@@ -125,6 +131,22 @@ func (x *testTable) requireScannedAnswer(request *queryclient.Request, actual *q
 	require.Equal(x.t, expected.Snapshot, actual.Snapshot)
 	require.Equal(x.t, string(expected.Result.Rows), string(actual.Result.Rows), "%s at %v", request.Query.SQL, time.Now())
 	require.Equal(x.t, expected.Result.NextCursor, actual.Result.NextCursor)
+}
+
+// sumMetric adds all series of a counter or a gauge over all workers.
+func (x *testTable) sumMetric(name string) (sum float64) {
+	for _, registry := range x.registries {
+		families, err := registry.Gather()
+		require.NoError(x.t, err)
+		for _, family := range families {
+			for _, series := range family.GetMetric() {
+				if family.GetName() == name {
+					sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
+				}
+			}
+		}
+	}
+	return sum
 }
 
 func (x *testTable) listCheckpoints() []checkpoint.Object {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/spill"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -40,18 +41,23 @@ var errForeignSnapshot = errors.New("the slices are newer than the current snaps
 type update struct {
 	Request
 	store   *Store
+	window  *window
 	scanner Scanner
 	// set is not shared until a step ends.
-	set    *sliceSet
+	set *sliceSet
+	// start is that of the window. bounds begins earlier while the set retains kept rows before it.
+	start  int64
 	bounds plan.TimeRange
 	// maxLeafBytes is the size that the leaves should stay below.
 	maxLeafBytes int64
-	// keptRowLimit is from Store.getKeptRowLimitLocked, and startMove from the Window.
-	keptRowLimit float64
-	startMove    int64
-	// width, if not 0, is that of all new cells, and keepsRows their plan.GridSpan.KeepsRows.
-	width     int64
-	keepsRows bool
+	// keptHorizon is from Store.getKeptHorizonLocked, and startMove from the Window.
+	keptHorizon, startMove int64
+	// kept, if it has a RowWidth, is the first span of the gap at the start.
+	kept plan.GridSpan
+	// cutRows are the kept rows of the leaf that start cuts, once a step is complete.
+	cutRows queryresult.Partial
+	// width, if not 0, is that of all other new cells.
+	width int64
 	// onFill is called once the update turns out to be more than a refresh.
 	onFill func()
 
@@ -97,8 +103,10 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, worker.CodeCorruptFile)) && !u.ignoresCommits:
 			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
 			u.ignoresCommits = true
-		case apierror.HasCode(err, queryclient.CodeMemoryLimit) && slices.ContainsFunc(u.set.spans, func(s span) bool { return s.KeepsRows }) && u.keptRowLimit > 0:
-			u.keptRowLimit = 0
+		case isKeepingError(err) && !u.isDivision && slices.ContainsFunc(u.set.spans, func(s span) bool { return s.RowWidth != 0 }):
+			u.store.limitHorizon(u.window, int64(u.set.measureKeptRows().duration), err)
+			previous, u.keptHorizon = previous.clone(), 0
+			previous.dropRows(math.MinInt64)
 		default:
 			u.set = previous
 			return false, err
@@ -106,12 +114,17 @@ func (u *update) runStep(ctx context.Context) (isComplete bool, err error) {
 	}
 }
 
+// isKeepingError reports whether a step that has failed with err may succeed without kept rows.
+func isKeepingError(err error) bool {
+	return errors.Is(err, spill.ErrUnavailable) || apierror.HasCode(err, queryclient.CodeMemoryLimit)
+}
+
 // advanceCells is runStep for a plan without a TimeOrder.
 func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) {
 	set := u.set
-	set.restrictRange(u.bounds)
-	set.noteStart(u.bounds.Min)
-	files, err := u.listChanges(ctx, set.listGaps(u.bounds))
+	u.restrictSet()
+	set.noteStart(u.start)
+	files, err := u.listChanges(ctx, u.listNeededRanges())
 	if err != nil {
 		return false, err
 	}
@@ -120,11 +133,17 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 			return false, err
 		}
 	}
+	if !u.isDivision {
+		u.kept = plan.GridSpan{}
+		u.restrictSet() // An invalid leaf may have kept the rows at the start.
+		u.keepRowsAtGap(files.Files)
+	}
+	requested := plan.TimeRange{Min: u.start, Max: u.bounds.Max}
 	fileBounds := getFileBounds(files.Files).Extend(getFileBounds(files.commits))
 	if scanned, exists := set.fieldBounds[0]; exists {
 		fileBounds = fileBounds.Extend(scanned)
 	}
-	u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
+	u.resolution = chooseResolution(set, requested, fileBounds, u.maxLeafBytes)
 	u.resolution.narrowLastSpan(set)
 	// A backfill of days could otherwise get a cell of seconds for each of its rows.
 	if cellCount := estimateCellCount(set, files.getChangedFiles()); cellCount > maxLeafCount && u.width == 0 && len(set.listSnapshots()) == 1 {
@@ -132,13 +151,12 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	}
 
 	gaps := set.listGaps(u.bounds)
-	if len(gaps) > 0 && gaps[0].Min == u.bounds.Min {
-		head := plan.TimeRange{Min: gaps[0].Min, Max: min(gaps[0].Max, addSaturating(gaps[0].Min, maxKeptDuration))}
-		set.rowsPerSecond = estimateRowCount(files.Files, head) / (float64(getDuration(head)) + 1) * float64(time.Second)
-	}
 	stepStart, err := u.chooseStepStart(ctx, files.Files, gaps)
 	if err != nil {
 		return false, err
+	}
+	if u.kept.RowWidth != 0 && stepStart <= u.kept.Max {
+		stepStart = math.MinInt64 // A second step would scan the same row groups.
 	}
 	isComplete = len(gaps) == 0 || stepStart <= gaps[0].Min
 	var gapGrid plan.Grid
@@ -152,7 +170,8 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	isEmpty := len(set.spans) == 0
 	u.noteStep(files, isComplete && !isEmpty)
 	jobs := u.planJobs(files, gapGrid)
-	jobs[len(jobs)-1].IsFirstStep = isEmpty && !u.isDivision
+	jobs[len(jobs)-1].IsFirstStep = isEmpty && (!u.isDivision || u.kept.RowWidth != 0)
+	jobs[len(jobs)-1].CutsStart = isComplete && u.kept.RowWidth != 0
 	results, err := u.runJobs(ctx, jobs)
 	if err != nil {
 		return false, err
@@ -164,10 +183,18 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	if err := u.mergeSlices(ctx); err != nil {
 		return false, err
 	}
+	if isComplete {
+		if err := u.readCutRows(ctx); err != nil {
+			return false, err
+		}
+	}
+	if err := u.store.spillLeaves(set); err != nil {
+		return false, err
+	}
 	if u.width == 0 {
-		u.resolution = chooseResolution(set, u.bounds, fileBounds, u.maxLeafBytes)
+		u.resolution = chooseResolution(set, requested, fileBounds, u.maxLeafBytes)
 		if u.resolution.widenCells(set, 0); isComplete {
-			set.addRollups()
+			set.addRollups(u.start)
 		}
 	}
 	if err := u.mergeSlices(ctx); err != nil {
@@ -178,7 +205,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 
 // chooseStepStart returns the time from which the step covers gaps, which may be after all of them.
 func (u *update) chooseStepStart(ctx context.Context, files []catalogclient.File, gaps []plan.TimeRange) (start int64, err error) {
-	if len(u.set.spans) > 0 && sumPastDurations(gaps) <= maxRefreshGap {
+	if len(u.set.spans) > 0 && sumPastDurations(gaps) <= maxRefreshGap || u.isDivision && u.kept.RowWidth != 0 {
 		return math.MinInt64, nil
 	}
 	if u.isStepShortened = u.skipsGaps && len(u.set.spans) > 0; u.isStepShortened {
@@ -320,7 +347,7 @@ func (u *update) runJobs(ctx context.Context, jobs []Job) (results [][]queryresu
 func (u *update) mergeSlices(ctx context.Context) error {
 	var due []*slice
 	for index := range u.set.leaves {
-		if leaf := &u.set.leaves[index]; leaf.needsMerge() && !u.set.keepsRows(leaf) {
+		if leaf := &u.set.leaves[index]; leaf.needsMerge() {
 			due = append(due, leaf)
 		}
 	}
@@ -351,7 +378,7 @@ func (u *update) mergeSlices(ctx context.Context) error {
 func (u *update) compressLeaves(ctx context.Context) error {
 	var due []*slice
 	for index := range max(len(u.set.leaves)-1, 0) {
-		if leaf := &u.set.leaves[index]; slices.ContainsFunc(leaf.Partial, codec.IsCompressible) && !u.set.keepsRows(leaf) {
+		if leaf := &u.set.leaves[index]; slices.ContainsFunc(leaf.Partial, codec.IsCompressible) {
 			due = append(due, leaf)
 		}
 	}

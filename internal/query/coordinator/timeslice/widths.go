@@ -68,10 +68,15 @@ type resolution struct {
 	leafCount int
 }
 
+// estimateLeafSize returns the mean size of the leaves that keep no rows, or 1.
+func (s *sliceSet) estimateLeafSize() int64 {
+	kept := s.measureKeptRows()
+	return max((sumSliceSizes(s.leaves)-kept.leafBytes)/int64(max(len(s.leaves)-kept.leafCount, 1)), 1)
+}
+
 // chooseResolution takes the size of a leaf from set. Its leaves should fit in maxBytes.
 func chooseResolution(set *sliceSet, bounds, fileBounds plan.TimeRange, maxBytes int64) resolution {
-	keptCount, keptBytes := set.measureKeptRows()
-	leafBytes := max((sumSliceSizes(set.leaves)-keptBytes)/int64(max(len(set.leaves)-keptCount, 1)), 1)
+	leafBytes := set.estimateLeafSize()
 	maxCount := int(max(min(maxBytes/leafBytes, max(alignedLeafBytes/leafBytes, usualLeafCount), maxLeafCount), 4))
 	occupied := fileBounds.Intersect(bounds)
 	if now := time.Now().UnixNano(); now > occupied.Min {
@@ -115,7 +120,7 @@ func (r resolution) divideGap(set *sliceSet, gap plan.TimeRange) (grid plan.Grid
 // narrowLastSpan gives the empty end of the last span the width of r, so that no leaf that grows there outlasts the window.
 func (r resolution) narrowLastSpan(set *sliceSet) {
 	last := len(set.spans) - 1
-	if last < 0 || set.spans[last].Width != 0 && set.spans[last].Width <= r.width {
+	if last < 0 || set.spans[last].RowWidth != 0 || set.spans[last].Width != 0 && set.spans[last].Width <= r.width {
 		return
 	}
 	if count := len(set.leaves); count > 0 && set.leaves[count-1].Bounds.Max >= set.spans[last].Min {
@@ -150,10 +155,10 @@ func (r resolution) widenCells(set *sliceSet, addedCount int) {
 		return
 	}
 	first, _ := findOverlapping(set.leaves, plan.TimeRange{Min: boundary + 1, Max: math.MaxInt64})
-	if len(set.leaves)-first+addedCount <= 2*r.leafCount {
+	if min(len(set.leaves)-first, len(set.leaves)-set.measureKeptRows().leafCount)+addedCount <= 2*r.leafCount {
 		return
 	}
-	isNarrow := func(covered span) bool { return covered.Width != 0 && covered.Width < r.width && !covered.KeepsRows }
+	isNarrow := func(covered span) bool { return covered.Width != 0 && covered.Width < r.width && covered.RowWidth == 0 }
 	if index := set.findSpan(boundary); index < len(set.spans) && isNarrow(set.spans[index]) {
 		set.splitSpan(boundary + 1)
 	}
@@ -183,7 +188,7 @@ func (r resolution) findCellToDivide(set *sliceSet, maxIgnoredWidth int64) (cell
 		if bounds.Min > addSaturating(r.bounds.Min, getLookahead(max(covered.Width, r.width))) {
 			break
 		}
-		if covered.Width > max(widths[0], maxIgnoredWidth) && r.bounds.Min%covered.Width != 0 && bounds.Min <= addSaturating(r.bounds.Min, getLookahead(covered.Width)) {
+		if covered.Width > max(widths[0], maxIgnoredWidth) && covered.RowWidth == 0 && r.bounds.Min%covered.Width != 0 && bounds.Min <= addSaturating(r.bounds.Min, getLookahead(covered.Width)) {
 			cell.TimeRange = covered.GetCell(bounds.Min)
 			cell.Width = min(r.getNarrowWidth(cell.TimeRange), widths[slices.Index(widths, covered.Width)-1])
 			return cell, true
