@@ -28,6 +28,14 @@ Commits are repeated only after the whole log. A deletion is confirmed once the 
 It was a wrong guess that a log without a gap is whole: one that has [lost its end](bugs/restore-adopts-deleted-events.md) has none. So deletions are now repeated in every restore, in one order with the commits.
 Adopting no pack before such a deletion was the other option. It would lose visible events whenever a bucket-only recovery meets an unconfirmed deletion.
 
+The object of a deletion is no sufficient evidence either: it can be [collected before a pack with its events](bugs/restore-misses-collected-deletion.md), and its intent precedes its entry by one upload.
+
+| option | result |
+|---|---|
+| Collect the predicate last | Not built. It would also let a restore with a gap apply more deletions. But it must outlast orphans too, and its own failed deletion needs a second stage `orphans`. It does not order commits and entries |
+| Let each writer's intent list the deletions that the writer knew | Not built. A deletion that failed after its upload is known to none, so it would cover every later commit |
+| **An empty tombstone whose name has the entry's revision** | Chosen. It has no personal data, so it can stay as long as the log. It proves that the entry existed, and when |
+
 The intent ends with its own CRC32C, so it has a constant checksum. The checksum of a whole replaced pack therefore needs no new field in the entry.
 
 ## Deletions in a gap

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -20,8 +21,8 @@ import (
 const prunedRecordPrefix = "pruned-backups/"
 
 // prune deletes the complete backups beyond BackupCount, the spaceHolders that have a complete successor, every incomplete one that
-// cannot be in progress, and the change log before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
-// It does nothing while garbage collection is suspended.
+// cannot be in progress, and the change log and the tombstones before those that remain. failedName may be empty. A location that fails stops
+// nothing, and is pruned once it answers. It does nothing while garbage collection is suspended.
 func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log recovery.LogStatus, failedName string, spaceHolders map[string]bool) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
@@ -78,7 +79,12 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 		if err := pruneLog(ctx, s.Store, location, log.ID, minLogRevision); err != nil {
 			return err
 		}
-		return pruneHistories(ctx, s.Store, location, newHistory(string(storageID.Value), oldestRevision, log.ID))
+		oldest := newHistory(string(storageID.Value), oldestRevision, log.ID)
+		firstTombstone := packmeta.Tombstone{Revision: oldestRevision}.FormatName(oldest.storageID)
+		if err := deleteNamesBefore(ctx, s.Store, location, packmeta.FormatTombstonePrefix(oldest.storageID), firstTombstone); err != nil {
+			return err
+		}
+		return pruneHistories(ctx, s.Store, location, oldest)
 	})
 	for _, name := range prunedNames {
 		err = errors.Join(err, s.Metastore.Recovery.DeleteBackup(ctx, name))
@@ -100,6 +106,17 @@ func pruneHistories(ctx context.Context, store *objstore.Store, location string,
 			if err = pruneLog(ctx, store, location, marker.logID, math.MaxInt64); err == nil {
 				err = store.Delete(ctx, marker.formatName(), location)
 			}
+		}
+	}
+	return err
+}
+
+// deleteNamesBefore deletes the objects with prefix at one location whose names are less than firstKeptName.
+func deleteNamesBefore(ctx context.Context, store *objstore.Store, location, prefix, firstKeptName string) error {
+	names, err := store.ListNames(ctx, location, prefix)
+	for _, name := range names {
+		if err == nil && name < firstKeptName {
+			err = store.Delete(ctx, name, location)
 		}
 	}
 	return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,10 +13,39 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// selectDeletions returns the last intact intent of each deletion that was requested after the restored revision, ascending by revision.
-// isComplete is false if it omits such a deletion, because no copy is intact or view lacks the tenant.
-func (f Finisher) selectDeletions(ctx context.Context, view *clusterview.View, intents []packmeta.Intent) (selected []packmeta.Intent, isComplete bool, err error) {
-	intents = slices.DeleteFunc(slices.Clone(intents), func(intent packmeta.Intent) bool {
+// listUnloggedDeletions returns, by object, the revision of each deletion's entry that follows restoredRevision and has a tombstone.
+func (f Finisher) listUnloggedDeletions(ctx context.Context, storageID string, restoredRevision int64) (map[string]int64, error) {
+	names, err := listObjectNames(ctx, f.Store, packmeta.FormatTombstonePrefix(storageID))
+	if err != nil {
+		return nil, fmt.Errorf("list the tombstones of deletions: %w", err)
+	}
+	entryRevisions := map[string]int64{}
+	for _, name := range names {
+		if tombstone, err := packmeta.ParseTombstone(storageID, name); err != nil {
+			return nil, err
+		} else if tombstone.Revision > restoredRevision {
+			entryRevisions[tombstone.Object] = tombstone.Revision
+		}
+	}
+	return entryRevisions, nil
+}
+
+// selectDeletions returns the last intact intent of each deletion that follows the restored revision, ascending by revision. With a
+// tombstone, that is the last revision before the entry. isComplete is false if it omits such a deletion, because its object is collected,
+// no copy is intact, or view lacks the tenant.
+func (f Finisher) selectDeletions(ctx context.Context, view *clusterview.View, storageID string, intents []packmeta.Intent) (selected []packmeta.Intent, isComplete bool, err error) {
+	unmatchedRevisions, err := f.listUnloggedDeletions(ctx, storageID, view.Restore.Revision)
+	if err != nil {
+		return nil, false, err
+	}
+	intents = slices.Clone(intents)
+	for index, intent := range intents {
+		if entryRevision, exists := unmatchedRevisions[intent.Pack.Object]; exists {
+			intents[index].Revision = entryRevision - 1
+			delete(unmatchedRevisions, intent.Pack.Object)
+		}
+	}
+	intents = slices.DeleteFunc(intents, func(intent packmeta.Intent) bool {
 		return intent.Pack.Tier != packmeta.TierDeletion || intent.Revision < view.Restore.Revision
 	})
 	slices.SortFunc(intents, func(a, b packmeta.Intent) int { return cmp.Compare(b.Revision, a.Revision) })
@@ -23,7 +53,7 @@ func (f Finisher) selectDeletions(ctx context.Context, view *clusterview.View, i
 		owner tenant.Ref
 		id    string
 	}
-	isSelected, isComplete := map[deletionKey]bool{}, true
+	isSelected, isComplete := map[deletionKey]bool{}, len(unmatchedRevisions) == 0
 	for _, intent := range intents {
 		key := deletionKey{intent.Pack.Segments[0].Tenant, intent.Pack.Deletion.ID}
 		if isSelected[key] {

@@ -172,7 +172,7 @@ func (f Finisher) applySalvage(ctx context.Context, view *clusterview.View, foun
 	if err != nil {
 		return nil, err
 	}
-	deletions, hasEveryDeletion, err := f.selectDeletions(ctx, view, s.intents)
+	deletions, hasEveryDeletion, err := f.selectDeletions(ctx, view, storageID, s.intents)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ type salvageResult struct {
 	redonePacks           []string
 	salvagedRowCount      int64
 	repeatedDeletionCount int
-	// hasUnloggedDeletion is true if the bucket has the object of a deletion that follows the restored revision.
+	// hasUnloggedDeletion is true if the bucket has the object or the tombstone of a deletion that follows the restored revision.
 	hasUnloggedDeletion bool
 }
 
@@ -219,6 +219,7 @@ type salvageResult struct {
 // Invariants:
 //  1. A deletion covers each event that was acknowledged before its request: it reads its revision after the commit of those.
 //  2. It covers no event that was sent after its reply: the writer of such an event waits for a view with the deletion's record.
+//  3. With a tombstone, which every confirmed deletion has, it covers each commit that preceded its entry.
 func (f Finisher) redoTransactions(ctx context.Context, found *inspection, commits, deletions []packmeta.Intent, result *salvageResult) error {
 	intents := slices.Concat(commits, deletions)
 	slices.SortStableFunc(intents, func(a, b packmeta.Intent) int { return cmp.Compare(a.Revision, b.Revision) })

@@ -25,11 +25,5 @@ func isLogStoppedAfter(ctx context.Context, store *objstore.Store, logID string,
 
 // pruneStopMarkers deletes the markers at one location whose revision is less than minRevision.
 func pruneStopMarkers(ctx context.Context, store *objstore.Store, location, logID string, minRevision int64) error {
-	names, err := store.ListNames(ctx, location, formatStopMarkerPrefix(logID))
-	for _, name := range names {
-		if err == nil && name < formatStopMarkerName(logID, minRevision) {
-			err = store.Delete(ctx, name, location)
-		}
-	}
-	return err
+	return deleteNamesBefore(ctx, store, location, formatStopMarkerPrefix(logID), formatStopMarkerName(logID, minRevision))
 }

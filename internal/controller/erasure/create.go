@@ -150,9 +150,13 @@ func (m *Manager) findQuarantineEnds(owner tenant.Ref) map[uint32]uint64 {
 	return ends
 }
 
-// writeRecord starts the record of the deletion at entry, unless it has that entry or a later one.
+// writeRecord starts the record of the deletion at entry, unless it has that entry or a later one. The tombstone precedes it, so that a
+// failed upload is repeated.
 func (m *Manager) writeRecord(ctx context.Context, entry packmeta.Entry) error {
 	if err := failpoint.Hit("controller/before-deletion-record"); err != nil {
+		return err
+	}
+	if err := m.putTombstone(ctx, entry); err != nil {
 		return err
 	}
 	record := metastore.DeletionRecord{Tenant: entry.GetDeletedStream().Tenant, Snapshot: entry.Revision, MinTime: entry.Deletion.MinTime, MaxTime: entry.Deletion.MaxTime}

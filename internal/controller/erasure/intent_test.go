@@ -36,12 +36,15 @@ func TestPredicateEndsWithItsEntryFromClusterVersion4On(t *testing.T) {
 			entry := c.Controller.Entries.ListDeletions(stream.Tenant)[0]
 			data, err := c.Objects.ReadRange(ctx, objstore.Object{Name: entry.Object}, 0, entry.Size)
 			require.NoError(t, err)
+			storageID, err := c.Metastore.ReadStorageID(ctx)
+			require.NoError(t, err)
+			tombstoneName := packmeta.Tombstone{Revision: snapshot, Object: entry.Object}.FormatName(storageID)
 			if version == release.ClusterVersion3 {
 				require.Equal(t, predicate, data)
+				require.Zero(t, c.CountCopies(tombstoneName))
 			} else {
+				require.Equal(t, c.Objects.CopyCount(), c.CountCopies(tombstoneName))
 				intent, err := packmeta.DecodeIntent(entry.Object, entry.Size, data[len(predicate):])
-				require.NoError(t, err)
-				storageID, err := c.Metastore.ReadStorageID(ctx)
 				require.NoError(t, err)
 				require.Equal(t, storageID, intent.StorageID)
 				require.True(t, before <= intent.Revision && intent.Revision < snapshot, intent.Revision)
