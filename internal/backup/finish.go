@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -120,7 +121,28 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	if err := f.renewStoppedNodes(ctx, view); err != nil {
 		return report, err
 	}
-	return report, f.Metastore.Recovery.FinishRestore(ctx, report.IsLossless, queueEnds)
+	deferredEnds, err := f.findDeferredEnds(ctx, queueEnds)
+	if err != nil {
+		return report, err
+	}
+	return report, f.Metastore.Recovery.FinishRestore(ctx, report.IsLossless, recovery.RestoreEnds{Queue: queueEnds, Deferred: deferredEnds})
+}
+
+// findDeferredEnds returns [recovery.RestoreEnds.Deferred].
+func (f Finisher) findDeferredEnds(ctx context.Context, queueEnds map[uint32]uint64) (map[uint32]uint64, error) {
+	scan, err := f.Metastore.ScanEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ends := maps.Clone(queueEnds)
+	for entry := range scan.ScannedEntries {
+		for _, record := range entry.LiveQuarantined {
+			if record.IsClaimDeferred() {
+				ends[record.Partition] = max(ends[record.Partition], record.QueueOffset+1)
+			}
+		}
+	}
+	return ends, nil
 }
 
 // inspectRecords reads every data record in the queue, adds its tenant to tenants, and checks that the bucket has its payload.

@@ -63,7 +63,7 @@ func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {
 	report, err := newTestFinisher(client, records).FinishRestore(t.Context(), false)
 	require.NoError(t, err)
 	require.Equal(t, Report{IsLossless: true}, report)
-	snapshot, err := client.FindCompleteSnapshot(t.Context())
+	snapshot, _, err := client.FindCompleteSnapshot(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, packmeta.NoCompleteSnapshot, snapshot, "the records may have been visible, and are not committed again yet")
 }
@@ -84,12 +84,12 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 	report, err := finisher.FinishRestore(ctx, true)
 	require.NoError(t, err)
 	require.False(t, report.IsLossless)
-	snapshot, err := client.FindCompleteSnapshotStale(ctx)
+	snapshot, _, err := client.FindCompleteSnapshotStale(ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, packmeta.NoCompleteSnapshot, snapshot)
 	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, OwnerEpoch: 2, Next: clusterview.Position(status.End)}}})
 	require.NoError(t, err)
-	snapshot, err = client.FindCompleteSnapshot(ctx)
+	snapshot, _, err = client.FindCompleteSnapshot(ctx)
 	require.NoError(t, err)
 	require.NotEqualValues(t, packmeta.NoCompleteSnapshot, snapshot)
 }

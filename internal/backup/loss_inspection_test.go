@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -53,7 +54,7 @@ func TestLossOnAQueueDiskIsAProblemUntilItIsAcknowledged(t *testing.T) {
 	found := inspectDisk(lossTime, nil)
 	require.Len(t, found.problems, 1)
 	require.NoError(t, finisher.acceptLoss(ctx, found, 1))
-	require.NoError(t, client.Recovery.FinishRestore(ctx, false, nil))
+	require.NoError(t, client.Recovery.FinishRestore(ctx, false, recovery.RestoreEnds{}))
 	_, err := client.AcknowledgeLosses(ctx)
 	require.NoError(t, err)
 	view, err := client.LoadView(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/release"
@@ -31,7 +32,7 @@ func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
 	for path, method := range map[string]string{"second": http.MethodPut, "first/keys": http.MethodPost, "first": http.MethodDelete} {
 		gateway.send(t, method, "/admin/v1/tenants/"+path, testAdminToken, []byte("{}")).requireError(t, http.StatusServiceUnavailable, "restore_unfinished")
 	}
-	require.NoError(t, gateway.Metastore.Recovery.FinishRestore(t.Context(), true, nil))
+	require.NoError(t, gateway.Metastore.Recovery.FinishRestore(t.Context(), true, recovery.RestoreEnds{}))
 	c.createTenant("second", nil)
 }
 

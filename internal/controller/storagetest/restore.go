@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 )
 
 // RestoreWithGap finishes a restore as if from the current revision, and returns a revision that it skips.
@@ -19,6 +21,6 @@ func (c *Cluster) RestoreWithGap() uint64 {
 	require.NoError(c.t, err)
 	_, err = etcd.Put(ctx, "zorvane/change-log", "\x01{}")
 	require.NoError(c.t, err)
-	require.NoError(c.t, c.Metastore.Recovery.FinishRestore(ctx, true, nil))
+	require.NoError(c.t, c.Metastore.Recovery.FinishRestore(ctx, true, recovery.RestoreEnds{}))
 	return uint64(revision + 1)
 }

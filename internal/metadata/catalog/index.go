@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
@@ -35,6 +36,12 @@ type Index struct {
 	withheldCount int
 	// deferredCounts splits counts.DeferredClaims by tenant.
 	deferredCounts map[tenant.Ref]int
+	// completeSnapshot is the oldest snapshot that is known to have every record that was in the queue at the last restore. It may be
+	// read without the mutex.
+	completeSnapshot atomic.Int64
+	// restoredDeferredCounts counts each tenant's deferred records before deferredEnds, which the lost store may have replayed.
+	deferredEnds           map[uint32]uint64
+	restoredDeferredCounts map[tenant.Ref]int
 	// replaySnapshots has the last snapshot that has removed a quarantined record of a tenant. An older one may lack its events.
 	replaySnapshots map[tenant.Ref]int64
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
@@ -108,6 +115,7 @@ func (x *Index) Reset(scan *packmeta.EntryUpdate) {
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
 	x.deferredCounts, x.withheldCount = fresh.deferredCounts, fresh.withheldCount
+	x.recountRestoredDeferredLocked()
 	x.sealed, x.returnRevisions, x.epochs = fresh.sealed, fresh.returnRevisions, newTableEpochs(scan.Snapshot)
 	x.deletions, x.recentDeletions, x.softDeleted = fresh.deletions, fresh.recentDeletions, fresh.softDeleted
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
@@ -217,6 +225,7 @@ func (x *Index) countQuarantinedLocked(record *packmeta.QuarantinedRecord, delta
 	if record.IsClaimDeferred() {
 		x.counts.DeferredClaims += delta
 		x.deferredCounts[record.Tenant] += delta
+		x.countRestoredDeferredLocked(record, delta)
 	}
 }
 

@@ -35,8 +35,8 @@ type Source interface {
 	ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdate, error)
 	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error
-	FindCompleteSnapshot(ctx context.Context) (int64, error)
-	FindCompleteSnapshotStale(ctx context.Context) (int64, error)
+	FindCompleteSnapshot(ctx context.Context) (snapshot int64, deferredEnds map[uint32]uint64, err error)
+	FindCompleteSnapshotStale(ctx context.Context) (snapshot int64, deferredEnds map[uint32]uint64, err error)
 }
 
 // Replica is an [Index] that follows the metastore.
@@ -58,8 +58,6 @@ type Replica struct {
 	documentSecrets sync.Map
 	// fetchHistories, once Serve has set it, returns the table histories of another catalog, or nil.
 	fetchHistories atomic.Pointer[func(ctx context.Context, minSnapshot int64) *catalogclient.TableHistories]
-	// CompleteSnapshot is the oldest snapshot that is known to have every event that was visible before a restore.
-	completeSnapshot atomic.Int64
 	// readRequests has room for one signal that nextRead has a waiter.
 	readRequests chan struct{}
 
@@ -107,8 +105,9 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
 	}
 	var completeSnapshot int64
+	var deferredEnds map[uint32]uint64
 	if err == nil {
-		completeSnapshot, err = r.source.FindCompleteSnapshot(ctx)
+		completeSnapshot, deferredEnds, err = r.source.FindCompleteSnapshot(ctx)
 	}
 	if err != nil {
 		if !r.HasSnapshot() {
@@ -120,7 +119,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		return err
 	}
 	revision, snapshot := scan.Revision, scan.Snapshot
-	r.completeSnapshot.Store(completeSnapshot) // Before Reset, so that no listing takes the scan for complete.
+	r.setCompleteSnapshot(completeSnapshot, deferredEnds) // Before Reset, so that no listing takes the scan for complete.
 	var inherited *catalogclient.TableHistories
 	if fetch := r.fetchHistories.Load(); fetch != nil {
 		inherited = (*fetch)(ctx, snapshot)
@@ -156,8 +155,9 @@ func (r *Replica) loadStaleScan(ctx context.Context) {
 	scan, err := r.source.ScanEntriesStale(ctx)
 	if err == nil && clusterview.IsRestoredBetween(0, scan.Snapshot) {
 		var completeSnapshot int64
-		completeSnapshot, err = r.source.FindCompleteSnapshotStale(ctx)
-		r.completeSnapshot.Store(completeSnapshot)
+		var deferredEnds map[uint32]uint64
+		completeSnapshot, deferredEnds, err = r.source.FindCompleteSnapshotStale(ctx)
+		r.setCompleteSnapshot(completeSnapshot, deferredEnds)
 	}
 	if err != nil {
 		r.logger.Warn("stale scan of entries failed", "error", err)

@@ -24,6 +24,9 @@ type selection struct {
 	hasQuarantined bool
 	// hasDeferred reports that the claim of such a record is deferred.
 	hasDeferred bool
+	// hasRestoredDeferred reports that such a record precedes the last restore. completeSnapshot is that of the index.
+	hasRestoredDeferred bool
+	completeSnapshot    int64
 	// replaySnapshot is the last one that has removed such a record, or 0.
 	replaySnapshot int64
 }
@@ -51,6 +54,7 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 		header: header, chunks: files.selectChunks(request.Start, request.End, false), sections: sealed.sections,
 		isReplayPending: x.isReplayPending, hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
 		hasDeferred: x.deferredCounts[request.Tenant] > 0, replaySnapshot: x.replaySnapshots[request.Tenant],
+		hasRestoredDeferred: x.restoredDeferredCounts[request.Tenant] > 0, completeSnapshot: x.completeSnapshot.Load(),
 	}
 }
 

@@ -138,9 +138,8 @@ func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEn
 	if selected.header.IsIncomplete && selected.isReplayPending && (!request.AllowIncomplete || request.AfterSnapshot < selected.header.History.Epoch) {
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
 	}
-	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {
-		// Not even a stale listing may use it: its number is higher than that of snapshots with more events.
-		return newIncompleteSnapshotError(selected.header.Snapshot)
+	if err := selected.checkCompleteness(); err != nil {
+		return err
 	}
 	if selected.header.IsStale = isStale; isStale {
 		s.listings.WithLabelValues("stale").Inc()

@@ -22,7 +22,7 @@ func TestTenantOfARestoreGapCountsAsDeletedOnlyAfterItsRecovery(t *testing.T) {
 	restored, lost := tenant.Ref{ID: "acme", Incarnation: putValue("unrelated", 1)}, tenant.Ref{ID: "acme", Incarnation: putValue("unrelated", 2)}
 	putValue(schema.RestoreKey, clusterview.Restore{Revision: int64(restored.Incarnation)})
 	putValue(schema.ChangeLogKey, recovery.LogState{})
-	require.NoError(t, client.Recovery.FinishRestore(ctx, false, nil))
+	require.NoError(t, client.Recovery.FinishRestore(ctx, false, recovery.RestoreEnds{}))
 	later, err := client.PutTenant(ctx, "later", tenant.Limits{})
 	require.NoError(t, err)
 	require.NoError(t, client.DeleteTenant(ctx, later.ID))

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/internal/schema"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -70,7 +71,7 @@ func TestNodeReportsTheTenantsThatAnUnfinishedRestoreLacks(t *testing.T) {
 	require.NoError(t, err)
 	source := clusterview.NewView(clusterview.ViewContents{Restore: restored.Restore})
 	require.Equal(t, []tenant.Ref{lost.Ref()}, clusterview.MergePeerView(restored, source).UnrestoredTenants)
-	require.NoError(t, client.Recovery.FinishRestore(ctx, true, nil))
+	require.NoError(t, client.Recovery.FinishRestore(ctx, true, recovery.RestoreEnds{}))
 	finished, err := views.Refresh(ctx)
 	require.NoError(t, err)
 	require.Empty(t, finished.UnrestoredTenants)

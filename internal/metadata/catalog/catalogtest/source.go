@@ -35,6 +35,7 @@ type FakeSource struct {
 	Snapshot, CompleteSnapshot atomic.Int64
 	ReadCount                  atomic.Int64
 	IsDown                     atomic.Bool
+	DeferredEnds               map[uint32]uint64
 	// ReadGate, if not nil, delays each read after it has determined its result.
 	ReadGate chan struct{}
 	Updates  chan *packmeta.EntryUpdate
@@ -76,13 +77,17 @@ func (s *FakeSource) ScanEntries(context.Context) (*packmeta.EntryUpdate, error)
 	return &packmeta.EntryUpdate{Snapshot: s.Snapshot.Load(), Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
 }
 
-// FindCompleteSnapshot returns CompleteSnapshot.
-func (s *FakeSource) FindCompleteSnapshot(context.Context) (int64, error) {
-	return s.CompleteSnapshot.Load(), nil
+// FindCompleteSnapshot returns CompleteSnapshot and, unless there is none, DeferredEnds.
+func (s *FakeSource) FindCompleteSnapshot(context.Context) (int64, map[uint32]uint64, error) {
+	snapshot := s.CompleteSnapshot.Load()
+	if snapshot == packmeta.NoCompleteSnapshot {
+		return snapshot, nil, nil
+	}
+	return snapshot, s.DeferredEnds, nil
 }
 
 // FindCompleteSnapshotStale equals FindCompleteSnapshot.
-func (s *FakeSource) FindCompleteSnapshotStale(ctx context.Context) (int64, error) {
+func (s *FakeSource) FindCompleteSnapshotStale(ctx context.Context) (int64, map[uint32]uint64, error) {
 	return s.FindCompleteSnapshot(ctx)
 }
 

@@ -123,9 +123,17 @@ func (c Store) adoptPartition(ctx context.Context, partition clusterview.Partiti
 	return err
 }
 
+// RestoreEnds bounds, by partition, the offsets of the records that the lost store may have made visible.
+type RestoreEnds struct {
+	// Queue has the end offset of each data partition.
+	Queue map[uint32]uint64
+	// Deferred also follows the deferred records in the restored entries, whose partitions may be deleted or have lost their records.
+	Deferred map[uint32]uint64
+}
+
 // FinishRestore lets the change log start again. If isLossless, it also ends a suspension of garbage collection by the restore.
-// queueEnds holds the end offset of each data partition, for [metastore.EntryStore.FindCompleteSnapshot].
-func (c Store) FinishRestore(ctx context.Context, isLossless bool, queueEnds map[uint32]uint64) error {
+// [metastore.EntryStore.FindCompleteSnapshot] reads ends.
+func (c Store) FinishRestore(ctx context.Context, isLossless bool, ends RestoreEnds) error {
 	_, err := c.etcd.UpdateKeys(ctx, []string{schema.RestoreKey, schema.GCSuspendedKey, schema.RestoreGapsKey, schema.ChangeLogKey}, func(current etcdclient.ReadSet) (operations []clientv3.Op, err error) {
 		if current[schema.RestoreKey] == nil {
 			return nil, nil
@@ -144,7 +152,8 @@ func (c Store) FinishRestore(ctx context.Context, isLossless bool, queueEnds map
 		case !isLossless && reason == schema.EncodeValue(operatorSuspensionReason):
 			operations = append(operations, clientv3.OpPut(schema.GCSuspendedKey, schema.EncodeValue(schema.RestoreSuspensionReason)))
 		}
-		return append(operations, clientv3.OpDelete(schema.RestoreKey), clientv3.OpPut(schema.RestoreEndsKey, schema.EncodeValue(queueEnds))), nil
+		return append(operations, clientv3.OpDelete(schema.RestoreKey), clientv3.OpPut(schema.RestoreEndsKey, schema.EncodeValue(ends.Queue)),
+			clientv3.OpPut(schema.RestoreDeferredEndsKey, schema.EncodeValue(ends.Deferred))), nil
 	})
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/clusterview"
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -118,7 +119,7 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, view.Revision, int64(clusterview.RestoreRevisionBump))
 	require.False(t, view.IsTenantDeleted(lostTenant.Ref()), "the queue may have its events")
-	require.NoError(t, c.client.Recovery.FinishRestore(ctx, false, nil))
+	require.NoError(t, c.client.Recovery.FinishRestore(ctx, false, recovery.RestoreEnds{}))
 	view, err = watcher.Refresh(ctx)
 	require.NoError(t, err)
 	require.True(t, view.IsTenantRecoverable(lostTenant.Ref()), "a gateway that was cut off may still accept its events")
