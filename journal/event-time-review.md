@@ -20,9 +20,9 @@ a date and a time of day in several columns, a zone in its own field, a timestam
 The review changes the selector's time only on strong evidence. Otherwise it keeps that time and counts a guess. [The first version applied its guesses](bugs/review-applies-uncertain-readings.md).
 
 - A date, a time of day, a year, AM or PM and a zone combine from any fields. A date at midnight counts as a date, and a time on 1899-12-30 or 1970-01-01 as a time of day.
-  Two values are joined only if the first is a whole date. Components never replace a whole timestamp, or give a future time. Beside a message they may be a booking,
+  Two values are joined only if the first is a whole date. Components never replace a whole timestamp, [add its year](bugs/unrelated-field-moves-time.md), or give a future time. Beside a message they may be a booking,
   so they date an untimed event only as a logger writes them: with seconds, and before the message.
-- Fields that date the event must agree within 5 minutes. If a local and an absolute time differ by the offset of a real zone, to the second, that is the zone. Any other difference makes the time a guess.
+- Fields that date the event must agree within 5 minutes. If a local and an absolute time differ by the offset of a real zone, to the second, that is the zone, unless the second name has a word such as `request`. Any other difference makes the time a guess.
 - An offset in another field belongs to the timestamp. A zone's name may be the user's, beside a time in UTC, so it is counted as a guess, and applied only if no message precedes it.
 - A number that may be a duration, and a creation time beside a message, [cannot be decided](bugs/event-time-misread.md). They keep their reading, and count as guesses.
 - A line takes a timestamp after words on two of three signs: a level with at most one plain word (or a level as in the last header), the word count of the last header, and a time that follows the last one.

@@ -29,6 +29,8 @@ type nameWord struct {
 	isUTC bool
 	// isDate marks the words for a day, and a name whose other words name no time.
 	isDate bool
+	// mayDateOtherStep marks the words that can name an earlier or later step beside another time, as in request_timestamp.
+	mayDateOtherStep bool
 }
 
 // nameWords is an allowlist: any other word, as in expires_at and user.created_at, shows that a name dates something else.
@@ -38,9 +40,10 @@ var nameWords = func() map[string]nameWord {
 		`date datum fecha дата 日付 日期`:                                                          {class: classOccurrence, isTime: true, isInstant: true, isDate: true},
 		`timestamp stamp datetime ts epoch at when zeitstempel zeitpunkt horodatage 日時 时间戳 일시`: {class: classOccurrence, isTime: true, isInstant: true},
 		`time dt on zeit uhrzeit hora heure tijd время 時刻 时间 시간`:                               {class: classOccurrence, isTime: true},
-		`event evt log logged audit activity access action operation record recorded entry message msg request req transaction
-			occurred generated emitted detected detection alert local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
-			us usec micros ns nano nanos str string meta metadata header id fields attributes source system`: {class: classOccurrence},
+		`event evt log logged occurred local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
+			us usec micros ns nano nanos str string meta metadata fields attributes`: {class: classOccurrence},
+		`audit activity access action operation record recorded entry message msg request req transaction
+			generated emitted detected detection alert header id source system`: {class: classOccurrence, mayDateOtherStep: true},
 		`utc gmt`: {class: classOccurrence, isUTC: true},
 		`created`: {class: classCreation, isTime: true, isInstant: true},
 		`query call attempt visit click scan order payment purchase sale trade`:                      {class: classSubject},
@@ -79,7 +82,7 @@ func classifyName(name []byte) (combined nameWord) {
 		}
 		combined = nameWord{
 			class: max(combined.class, word.class), isTime: combined.isTime || word.isTime, isInstant: combined.isInstant || word.isInstant, isUTC: combined.isUTC || word.isUTC,
-			isDate: word.isDate && !combined.isTime || combined.isDate && !word.isTime,
+			isDate: word.isDate && !combined.isTime || combined.isDate && !word.isTime, mayDateOtherStep: combined.mayDateOtherStep || word.mayDateOtherStep,
 		}
 	}
 	if !combined.isTime {

@@ -220,8 +220,10 @@ func (s *Selector) getZoneText() []byte {
 	return s.partTexts[partPossibleZone]
 }
 
-// applyParts completes a timestamp with the year, the half of the day and the zone that it lacks.
+// applyParts completes a timestamp with the year, the half of the day and the zone that it lacks. A year is a component only of a time
+// from several fields: beside a whole timestamp it may be that of a product.
 func (s *Selector) applyParts(candidates []candidate, r *reading) {
+	hasSeveralFields := r.hasParts || r.joinedText != nil
 	if r.index >= 0 && bytes.HasSuffix(candidates[r.index].value, []byte("Z")) && !r.hasParts || !r.parseParts(candidates) {
 		return
 	}
@@ -229,7 +231,7 @@ func (s *Selector) applyParts(candidates []candidate, r *reading) {
 	if yearText := s.partTexts[partYear]; !completed.hasYear && yearText != nil {
 		dated := completed
 		dated.year, dated.hasYear = parseNumber(yearText, 1970, 2099), true
-		if datedNanos, isTime := s.resolveParts(&dated); dated.year > 0 && isTime && !s.isFuture(datedNanos) && !s.hasPartAfterMessage(partYear) {
+		if datedNanos, isTime := s.resolveParts(&dated); hasSeveralFields && dated.year > 0 && isTime && !s.isFuture(datedNanos) && !s.hasPartAfterMessage(partYear) {
 			completed = dated
 		} else if dated.year != time.Unix(0, r.UnixNanos).UTC().Year() {
 			r.IsGuessed = true
@@ -336,7 +338,7 @@ func (s *Selector) compareCandidates(candidates []candidate, r *reading) {
 		case isOtherDate && difference.Abs() < 24*time.Hour+maxZoneOffset && difference < maxZoneOffset:
 		case isDate && difference > -maxZoneOffset && difference < 24*time.Hour+maxZoneOffset:
 			r.UnixNanos, r.index, source = otherNanos, index, other
-		case isLocal && s.Zone == nil && !other.isLocal() && isZoneDifference(difference, time.Second):
+		case isLocal && s.Zone == nil && !other.isLocal() && !other.field.words.mayDateOtherStep && isZoneDifference(difference, time.Second):
 			r.UnixNanos, isConfirmed = r.UnixNanos+int64(difference.Round(zoneStep)), true
 		case (!isLocal || r.hasZoneField) && other.isLocal() && isZoneDifference(difference, time.Minute):
 		default:

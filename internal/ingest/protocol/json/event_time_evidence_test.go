@@ -38,6 +38,8 @@ func TestWeakEvidenceOnlyMakesATimeAGuess(t *testing.T) {
 		`{"date":"01/02/2026","time":"09:15:20","received_at":"2026-12-10T00:00:01Z"}`, `{"year":2027,"timestamp":"Dec 10 09:15:20"}`,
 		`{"timestamp":"2026-12-10 09:15:20","tx":4,"ty":7,"tz":-12}`, `{"timestamp":"2026-12-10 09:15:20","msg":"shifted","offset":"+01:00"}`,
 		`{"timestamp":"2026-12-10 09:15:20","msg":"profile saved","timezone":"Asia/Tokyo"}`,
+		`{"timestamp":"Dec 10 09:15:20","make":"Ford","year":2019}`, `{"year":2005,"time":"Nov  9 12:01:01"}`, "csv:Year,Model,Timestamp\n2019,Focus,Dec 10 09:15:20",
+		`{"timestamp":"2026-12-10 09:15:20","request_timestamp":"2026-12-10T08:15:20Z"}`, `{"time":"2026-12-10 09:15:20","messageTimestamp":1796890520}`,
 	} {
 		assertUnreviewedTimes(t, eventtime.Settings{}, body, true)
 	}
@@ -71,6 +73,8 @@ func TestStrongEvidenceDatesAnEvent(t *testing.T) {
 		"INFO restoring 2026-12-10 09:15:20 from s3\nINFO done\nERROR disk full":              {morning + guessed, untimed, untimed},
 		"csv:month,day,time,message\nDec,10,09:15:20,up":                                      {morning},
 		`{"day":10,"message":"up","month":12,"time":"09:15:20","year":2026}`:                  {morning},
+		"csv:Year,Date,Time\n2005,Nov 9,12:01:01":                                             {"2005-11-09 12:01:01"},
+		`{"timestamp":"2026-12-10 09:15:20","event_time_unix_ms":1796922920000}`:              {evening},
 		`time="2026-12-10 09:15:20" a="" msg="up" tz="-08:00"`:                                {evening},
 		`{"time":"2026-12-10 09:15:20","msg":"up","tz":"-08"}`:                                {evening},
 	} {

@@ -100,9 +100,11 @@ var reviewedTimes = map[string][]string{
 	"2026-12-10 00:00:00" + guessed: {`{"date":"2026-12-10 00:00:00","time":91520}`},
 	"2026-12-10 00:00:00":           {`{"timestamp":"2026-12-10T00:00:00Z","hour":9,"time":12}`, `{"ts":1796860800,"time":"09:00:00"}`},
 	"2005-11-09 12:01:01": {
-		"- 1131566461 2005.11.09 dn228 Nov 9 12:01:01 dn228/dn228 crond: closed", "csv:Year,Month,Day,Time\n2005,Nov,9,12:01:01", `{"year":2005,"time":"Nov  9 12:01:01"}`,
+		"- 1131566461 2005.11.09 dn228 Nov 9 12:01:01 dn228/dn228 crond: closed", "csv:Year,Month,Day,Time\n2005,Nov,9,12:01:01",
 	},
-	"2026-11-09 12:01:01" + guessed: {"2005: Nov  9 12:01:01 host up", "[2005] Nov  9 12:01:01 host up", "2005 host1 Nov  9 12:01:01 up", "Nov  9 12:01:01 2005 host up"},
+	"2026-11-09 12:01:01" + guessed: {
+		"2005: Nov  9 12:01:01 host up", "[2005] Nov  9 12:01:01 host up", "2005 host1 Nov  9 12:01:01 up", "Nov  9 12:01:01 2005 host up", `{"year":2005,"time":"Nov  9 12:01:01"}`,
+	},
 	"2023-11-14 22:13:20" + guessed: {`{"time":1700000000}`},
 	"1899-12-30 09:15:20" + guessed: {`{"time":"1899-12-30 09:15:20"}`},
 	untimed: {
