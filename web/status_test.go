@@ -194,7 +194,7 @@ func TestDemoRestartAddsNoHistory(t *testing.T) {
 			_, err := s.client.Query(t.Context(), api.QueryRequest{SQL: countPanel.SQL, ReadOptions: api.ReadOptions{WaitForIngest: true}})
 			require.NoError(t, err)
 			s.loadRoute(route)
-			s.waitUntil(`/^[1-9]/.test(document.querySelector('.total')?.textContent)`)
+			s.waitUntil(`/^[1-9](?!.*so far)/.test(document.querySelector('.total')?.textContent)`)
 			totals = append(totals, s.getTexts(".total")...)
 		}
 		return totals

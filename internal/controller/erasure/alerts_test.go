@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/deletion"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -35,6 +36,11 @@ func TestNoKeyDecryptsTheLoggedLabelsOfErasedEvents(t *testing.T) {
 	writeState := func(id string, definition json.RawMessage) error {
 		return c.Metastore.WriteAlertStates(ctx, metastore.AlertClaim{Revision: claimRevision}, owner, map[string]json.RawMessage{id: definition})
 	}
+	// An earlier save would upload a second key. That orphan delays the erasure by metastore.UploadLeaseRotation.
+	c.WaitUntil("the controller has created the key", func() bool {
+		_, exists := c.Controller.Entries.FindKeyEntry(owner)
+		return exists
+	})
 	dashboard := metastore.Document{ID: "overview", Definition: json.RawMessage(`{"title":"kept"}`)}
 	c.WaitUntil("the tenant has a key", func() bool { return c.Metastore.PutDocument(ctx, metastore.DashboardKind, owner, dashboard, "") == nil })
 	require.NoError(t, writeState("users", formatState("deleted", 1)))
@@ -64,7 +70,11 @@ func TestNoKeyDecryptsTheLoggedLabelsOfErasedEvents(t *testing.T) {
 	waitForStage("")
 
 	c.Metastore.UseDocumentKeys(c.Catalog) // As after a restart.
-	decrypted, err := c.Metastore.DecodeDocuments(ctx, owner, logged[owner])
+	var decrypted map[string]json.RawMessage
+	c.WaitUntil("the catalog confirms that its key is current", func() bool {
+		decrypted, err = c.Metastore.DecodeDocuments(ctx, owner, logged[owner])
+		return !apierror.HasCode(err, "document_key_unavailable")
+	})
 	require.NoError(t, err)
 	require.Equal(t, string(kept), string(decrypted["users"]), "a gateway that has read a state before the rotations gets the current one")
 	for _, location := range c.Objects.Locations() {
