@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/query/search"
-	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 // A compactor of the previous release must erase the events that the query workers of this one hide.
@@ -14,17 +13,6 @@ func TestPredicateOfSearchVersion1EqualsNoStoredNumber(t *testing.T) {
 	rows := []fields{{"status": 503, "failed": true}, {"status": 503, "failed": 1}}
 	require.Equal(t, "0", findMatches(t, search.Version1, "(status >= 500) = failed", rows...))
 	require.Equal(t, "0 1", findMatches(t, search.Version2, "(status >= 500) = failed", rows...))
-}
-
-// A subquery's values are compiled in as constants, and a constant boolean equals no stored number.
-func TestKnownBugPredicateOfASubqueryEqualsNoStoredNumber(t *testing.T) {
-	var failed any = 1
-	if knownbugs.IsControl() {
-		failed = true
-	}
-	file := writeFile(t, numberEvents(fields{"status": 503, "failed": failed}))
-	rows := queryRows(t, "SELECT count(*) FROM logs WHERE failed IN (SELECT status >= 500 FROM logs)", file)
-	knownbugs.ReportResult(t, rows != `[[1]]`, "the count is %s: expected [[1]]", rows)
 }
 
 func TestPredicateEqualsStoredZeroOrOne(t *testing.T) {

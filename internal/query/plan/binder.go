@@ -242,6 +242,10 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 	if call := b.bindInfinity(name, offset, arguments); call != nil {
 		return call
 	}
+	if name == "nullif" && b.mayComparePredicateWithNumber(arguments) { // Only the comparison converts its operands.
+		b.countNodes(arguments[0].size, offset)
+		return b.newCall("case", offset, b.newCall("=", offset, arguments[0], arguments[1]), newConstant(value.Value{}, offset), arguments[0])
+	}
 	written := slices.Clone(arguments)
 	coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)
@@ -269,6 +273,7 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
+		folded.isPredicateResult = folded.isSubqueryResult && resultType == function.Boolean && folded.Constant.Kind == value.Bool
 		return folded
 	}
 	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}

@@ -66,13 +66,16 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 }
 
 // mayComparePredicateWithNumber reports whether a comparison of operands[0] with the others has a predicate on one side, and on the
-// other a value that only the row shows to be a number or a boolean. A condition of search.Version1, such as a stored deletion's, keeps
+// other a value that only the row shows to be a number or a boolean, or a leading number. A condition of search.Version1, such as a stored deletion's, keeps
 // the meaning that the previous release gives it.
 func (b *binder) mayComparePredicateWithNumber(operands []*Expression) bool {
-	isPredicate := func(e *Expression) bool { return e.Operation != Constant && e.staticType == function.Boolean }
+	isPredicate := func(e *Expression) bool {
+		return e.Operation != Constant && e.staticType == function.Boolean || e.isPredicateResult
+	}
 	mayBeNumber := func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Boolean }
 	return b.request.SearchVersion >= search.Version2 && !findKnownType(operands).IsTemporal() &&
-		(isPredicate(operands[0]) && slices.ContainsFunc(operands[1:], mayBeNumber) || mayBeNumber(operands[0]) && slices.ContainsFunc(operands[1:], isPredicate))
+		(isPredicate(operands[0]) && slices.ContainsFunc(operands[1:], mayBeNumber) ||
+			(mayBeNumber(operands[0]) || operands[0].Constant.IsNumber()) && slices.ContainsFunc(operands[1:], isPredicate))
 }
 
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.

@@ -74,6 +74,8 @@ type Expression struct {
 	parameterText string
 	// isSubqueryResult marks a constant that a subquery returned, and a constant computed from one.
 	isSubqueryResult bool
+	// isPredicateResult marks such a constant if it is the value of a predicate, and not a stored boolean.
+	isPredicateResult bool
 	// maySaturate marks an expression whose value may be an end of the time range, which stands for every time beyond it.
 	maySaturate bool
 	// candidates lists the fields that an ambiguousName may mean.

@@ -93,7 +93,7 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	var constants []*Expression
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
-		constant.isSubqueryResult = true
+		constant.isSubqueryResult, constant.isPredicateResult = true, p.Outputs[0].staticType == function.Boolean && v.Kind == value.Bool
 		if known := p.Outputs[0].staticType; known.IsLocalTime() || known == function.ScalarParameter {
 			constant.staticType = known
 		}
