@@ -21,6 +21,9 @@ import (
 // minScanRows is the number of expected rows from which a query that is no refresh is a scan.
 const minScanRows = 20_000
 
+// minLongScanBytes is the size of the files from which a scan has enough tasks to give each worker as many as its speed allows.
+const minLongScanBytes = 2 * routing.MinShardSize * minTasksPerWorker * maxTaskBytes
+
 // execution runs a query over one snapshot.
 //
 // Invariant: each file is scanned by at most one task, each task delivers one outcome however many workers ran
@@ -47,6 +50,8 @@ type execution struct {
 	isRepeated bool
 	// isFill is set for a scan of slices that is no refresh.
 	isFill bool
+	// isLong is set for a fill, or another scan of at least minLongScanBytes, that cannot stop early. It uses slow workers too.
+	isLong bool
 	// shard lists the tenant's workers, of which the first healthyCount get tasks. Worker indexes refer to it.
 	shard        []routing.Node
 	healthyCount int
@@ -236,7 +241,11 @@ func (e *execution) estimateRowCount(files []catalogclient.File) int64 {
 func (e *execution) selectShard(byteCount int64) (workerNames []string) {
 	dependencies := &e.coordinator.dependencies
 	e.shard, workerNames = []routing.Node{{Name: dependencies.Name, URL: dependencies.URL, IsLive: true}}, []string{dependencies.Name}
-	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(byteCount)))
+	sortNodes := dependencies.Router.SortByHealth
+	if e.isLong {
+		sortNodes = dependencies.Router.SortByResponse
+	}
+	shard, healthyCount := sortNodes(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(byteCount)))
 	for i, node := range shard {
 		if node.Name == dependencies.Name || slices.Contains(e.lostWorkers, node.Name) {
 			continue
@@ -250,16 +259,20 @@ func (e *execution) selectShard(byteCount int64) (workerNames []string) {
 }
 
 // createSchedule selects the shard, and assigns the files to its healthy workers.
-func (e *execution) createSchedule(files []catalogclient.File) *schedule {
+func (e *execution) createSchedule(files []catalogclient.File, isRefresh bool) *schedule {
+	// An aggregation of few files would only wait longer for those that a probe defers.
+	usesProbes := scan.IsLookup(e.plan) || len(files) > maxProbedFiles && scan.NamesIdentifier(e.plan)
+	e.isLong = !usesProbes && e.plan.TimeOrder == plan.Unordered && (e.isFill || !isRefresh && sumSizes(files) >= minLongScanBytes)
 	workerNames := e.selectShard(sumSizes(files))
 	created := newSchedule(files, e.plan.TimeOrder, workerNames, maxTasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 	created.placedFiles = e.coordinator.placements.placeFiles(&e.request.Tenant, files, workerNames)
 	if e.plan.TimeOrder == plan.Unordered && hasManySmallFiles(files) {
 		created.spreadSmallFiles()
 	}
-	// An aggregation of few files would only wait longer for those that a probe defers.
-	if scan.IsLookup(e.plan) || len(files) > maxProbedFiles && scan.NamesIdentifier(e.plan) {
+	if usesProbes {
 		created.enableProbes()
+	} else if e.isLong {
+		created.limitTasksBySpeed()
 	}
 	return created
 }

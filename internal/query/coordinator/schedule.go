@@ -17,6 +17,8 @@ const (
 	// The tasks in progress are enough for a lookup to wait for the footers of many files at once.
 	maxTasksPerWorker = 24
 	maxTasks          = 512
+	// In a long scan, minTasksPerWorker nearly fill a worker's scan slots.
+	minTasksPerWorker = 4
 	// Files of up to maxLocalFileBytes stay with the coordinator, up to maxLocalBytes in all, since
 	// scanning one costs less than a call to another worker.
 	maxLocalFileBytes = 256 << 10
@@ -44,6 +46,8 @@ type schedule struct {
 	// workerNames[0] is the coordinator. runningCounts holds the number of tasks of each worker.
 	workerNames   []string
 	runningCounts []int
+	// finishedBytes has the size of the finished tasks of each worker. It is nil unless limitTasksBySpeed was called.
+	finishedBytes []int64
 	// placedFiles holds the worker indexes that replace hashing.
 	placedFiles map[catalogclient.FileID]int
 
@@ -121,6 +125,22 @@ func (s *schedule) enableProbes() {
 	s.scans.unreleased = scanned
 }
 
+// limitTasksBySpeed gives each worker tasks in proportion to what it has finished, so that all need about the same time for their
+// last ones. REQUIRES: no task has started.
+func (s *schedule) limitTasksBySpeed() { s.finishedBytes = make([]int64, len(s.workerNames)) }
+
+// computeTaskLimits returns the number of tasks that each worker may run.
+func (s *schedule) computeTaskLimits() []int {
+	limits := slices.Repeat([]int{s.tasksPerWorker}, len(s.workerNames))
+	if s.finishedBytes != nil {
+		minLimit, maxBytes := min(minTasksPerWorker, s.tasksPerWorker), max(slices.Max(s.finishedBytes), 1)
+		for index, byteCount := range s.finishedBytes {
+			limits[index] = minLimit + int(int64(s.tasksPerWorker-minLimit)*byteCount/maxBytes)
+		}
+	}
+	return limits
+}
+
 // startTask returns the next task, or nil if none can start now. If it returns nil while no task is
 // running, the query is complete.
 func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
@@ -158,6 +178,9 @@ func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 		}
 		s.probeCredit += int64(len(task.files)-len(deferredFiles)) * rowWindowGrowth
 		return
+	}
+	if s.finishedBytes != nil {
+		s.finishedBytes[task.workerIndex] += task.byteCount
 	}
 	s.finishedRows += sumRowCounts(task.files)
 	s.rowWindow, s.isWidened = max(s.rowWindow, s.finishedRows*rowWindowGrowth), false
@@ -255,9 +278,9 @@ func (s *schedule) assignWorker(file *catalogclient.File) int {
 // a half idle worker takes from the longest queue, which evens out slow workers and uneven hashing.
 func (s *schedule) chooseQueue(queues *fileQueues) (workerIndex int, queue *[]catalogclient.File) {
 	var longest *[]catalogclient.File
-	leastBusyIndex := 0
+	leastBusyIndex, limits := 0, s.computeTaskLimits()
 	for i, runningCount := range s.runningCounts {
-		if runningCount < s.runningCounts[leastBusyIndex] {
+		if runningCount*limits[leastBusyIndex] < s.runningCounts[leastBusyIndex]*limits[i] {
 			leastBusyIndex = i
 		}
 		candidate := &queues.byWorker[i]
@@ -267,11 +290,11 @@ func (s *schedule) chooseQueue(queues *fileQueues) (workerIndex int, queue *[]ca
 		if longest == nil || len(*candidate) > len(*longest) {
 			longest = candidate
 		}
-		if runningCount < s.tasksPerWorker && (queue == nil || runningCount < s.runningCounts[workerIndex]) {
+		if runningCount < limits[i] && (queue == nil || runningCount < s.runningCounts[workerIndex]) {
 			workerIndex, queue = i, candidate
 		}
 	}
-	if queue == nil && s.runningCounts[leastBusyIndex]*2 < s.tasksPerWorker {
+	if queue == nil && s.runningCounts[leastBusyIndex]*2 < limits[leastBusyIndex] {
 		return leastBusyIndex, longest
 	}
 	return workerIndex, queue

@@ -26,6 +26,8 @@ func TestScheduleRunsEachNeededFileOnce(t *testing.T) {
 		s := newSchedule(slices.Clone(files), order, workerNames, tasksPerWorker, int64(1)<<rapid.IntRange(0, 40).Draw(t, "byteWindowExponent"))
 		if rapid.Bool().Draw(t, "isLookup") {
 			s.enableProbes()
+		} else if rapid.Bool().Draw(t, "isLong") {
+			s.limitTasksBySpeed()
 		}
 
 		neededRange, runCounts := plan.TimeRange{Max: 2000}, map[string]int{}

@@ -194,7 +194,7 @@ func (e *execution) callWorker(ctx context.Context, workerIndex int, outcome *ta
 		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
 	}
 	call := routing.Call[taskOutcome]
-	if e.isFill {
+	if e.isFill || e.isLong {
 		call = routing.CallForThroughput[taskOutcome]
 	}
 	accepted, err := call(ctx, e.coordinator.dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (taskOutcome, error) {

@@ -56,7 +56,7 @@ func (e *execution) runSchedules(ctx context.Context, files []catalogclient.File
 	if e.defersIndexes() && len(e.plan.Filter) > 0 && indexsearch.IsWorthwhile(files) {
 		sortFiles(files, e.plan.TimeOrder)
 		length := countLeadingFiles(files)
-		leading = e.createSchedule(files[:length:length])
+		leading = e.createSchedule(files[:length:length], isRefresh)
 		if err := e.runTasks(ctx, leading, isRefresh); err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func (e *execution) runSchedules(ctx context.Context, files []catalogclient.File
 			return nil, err
 		}
 	}
-	rest := e.createSchedule(files)
+	rest := e.createSchedule(files, isRefresh)
 	rest.taskCount, rest.skippedFileCount = leading.taskCount, leading.skippedFileCount
 	rest.finishedRows, rest.rowWindow = leading.finishedRows, max(rest.rowWindow, leading.rowWindow)
 	return rest, e.runTasks(ctx, rest, isRefresh)

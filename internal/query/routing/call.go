@@ -53,7 +53,7 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 	return callWorkers(ctx, r, shard, maxHedgedAge, call)
 }
 
-// CallForThroughput is Call for work whose cost matters more than its latency. An overdue probe does not repeat it.
+// CallForThroughput is Call for work whose cost matters more than its latency. Slow probes neither move nor repeat it.
 func CallForThroughput[T any](ctx context.Context, r *Router, shard []Node, call func(context.Context, Node) (T, error)) (T, error) {
 	return callWorkers(ctx, r, shard, 0, call)
 }
@@ -66,7 +66,7 @@ func callWorkers[T any](ctx context.Context, r *Router, shard []Node, hedgedAge 
 		err     error
 	}
 	var zero T
-	candidates, _ := r.SortByHealth(shard)
+	candidates, _ := r.sortNodes(shard, hedgedAge > 0)
 	candidates = candidates[:min(len(candidates), MaxAttempts)]
 	if len(candidates) == 0 {
 		return zero, apierror.New(apierror.Unavailable, CodeNoWorker, "no query worker is registered")

@@ -101,6 +101,16 @@ func (r *Router) getHealthLocked(node Node) *nodeHealth {
 // of healthy ones. It starts a probe of each suspect or degraded worker, to check whether it has recovered. If most nodes are
 // degraded, the cause is this node or the load, and they count as healthy.
 func (r *Router) SortByHealth(nodes []Node) (sorted []Node, healthyCount int) {
+	return r.sortNodes(nodes, true)
+}
+
+// SortByResponse is SortByHealth for work that needs the capacity of every worker. It counts one as healthy unless its last probe
+// has failed, since such work itself makes probes slow.
+func (r *Router) SortByResponse(nodes []Node) (sorted []Node, respondingCount int) {
+	return r.sortNodes(nodes, false)
+}
+
+func (r *Router) sortNodes(nodes []Node, avoidsSlowNodes bool) (sorted []Node, healthyCount int) {
 	var degraded, unhealthy []Node
 	sorted = make([]Node, 0, len(nodes))
 	r.mutex.Lock()
@@ -117,9 +127,9 @@ func (r *Router) SortByHealth(nodes []Node) (sorted []Node, healthyCount int) {
 			r.startProbeLocked(node, health)
 		}
 		switch {
-		case health.isSuspect || health.isOverdue() || !node.IsAvailable():
+		case health.isSuspect || avoidsSlowNodes && health.isOverdue() || !node.IsAvailable():
 			unhealthy = append(unhealthy, node)
-		case health.isDegraded() && 2*degradedCount <= len(nodes):
+		case avoidsSlowNodes && health.isDegraded() && 2*degradedCount <= len(nodes):
 			degraded = append(degraded, node)
 		default:
 			sorted = append(sorted, node)
