@@ -179,3 +179,27 @@ Four of the ingest misses were seen by one driver only. Freshness was worse than
 | Ingest p99 of 2-6 s in minutes 8-9 and 25-27 | Only one driver saw it. Its host withheld 32% of its CPU in the first, and it had 5-9% idle time in the second | Not the cluster |
 
 The full size was not run, since these misses remain.
+
+## The fourth run
+
+Release 0.3.0, `03c4b5ae`, on new machines of the same sizes, with drivers of 8 cores. It is one run. **Each of 6.3 billion events was stored once, and 16 of 48 gates passed.** One driver's host withheld half of its CPU
+from 1,080 s on, and without that driver 22 passed. The hosts withheld 1-8% of the servers' CPU in the calm period.
+
+| phase | half | 90% | the last | limit |
+|---|---|---|---|---|
+| First load: panels that answer within 1 s | 30-60 s | 180-240 s | about three dashboards had not loaded at 1,680 s | 310 s: 74 billion events of 11 B at 2.6 GB/s |
+| A panel, typical and slowest 1%, calm | 100-170 ms | | 0.9-3.3 s | about 25 and 100 ms, for one round of reads |
+| A scan of 5.9 billion rows beside the dashboards | | | over 100 s, a timeout | |
+| The same scan alone | | | 21 s | 2.3 s: 68 CPU-s on 30 cores. Its 5.4 GB need 2.1 s |
+
+The query workers computed for 41% of the calm period, spent 24% in the system and were idle for 29%. So they mostly waited:
+
+- The read window was at its minimum in 73% of the samples, with 270 to 514 reads behind it. A worker read 150-185 MB/s, while plain TCP from the same stores gave each 333-494 MB/s. **So the third run's inference that the tunnel bounds the reads was wrong.**
+- Refreshes scanned 43 to 95 rows per new row, and every worker's slices were at their pressure threshold from 240 s on.
+- The lone scan reported 5.4 GB and 68 CPU-s, while the workers read 12.9 GB and used 210 CPU-s. Of all reads, 10-16% were hedged, and the workers listed the bucket 170-370 times a second.
+- Single freshness probes took 50-120 s, and one alert rule was 280 s late.
+
+## The fifth question
+
+The read window, the kept rows and the order of a tenant's queries have changed since, each measured on one machine or a few. Three earlier rounds passed on one machine and missed here.
+**Do the gates on reads now hold with 4,000 panels, six links and 28 minutes, and what do the workers wait for next?** Memory pressure and the largest tenants' rates need this size.
