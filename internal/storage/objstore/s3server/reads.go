@@ -66,7 +66,7 @@ func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (
 		}
 		return output, err
 	}
-	return s.reader.GetObjectWithPreReadFunc(ctx, input, func(file *os.File) error {
+	output, err := s.reader.GetObjectWithPreReadFunc(ctx, input, func(file *os.File) error {
 		info, err := file.Stat()
 		if err != nil {
 			return err
@@ -86,6 +86,10 @@ func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (
 		}
 		return nil
 	})
+	if err == nil && output.Body != nil {
+		output.Body = batchedBody{output.Body}
+	}
+	return output, err
 }
 
 // acquireSlot has no context, since a body outlives that of its request, and a slot is held only for one read or write of the disk.

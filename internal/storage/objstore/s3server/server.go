@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
-		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
+		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return batchingListener{l, tlsConfig} }))
 	}
 	injector := &faultInjector{
 		Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0)), limiters: map[requestClass]*rate.Limiter{},
