@@ -36,6 +36,8 @@ const (
 type Flow struct {
 	Name   string
 	Weight float64
+	// IsBulk is set if the throughput of the flow matters, and not the latency of one request.
+	IsBulk bool
 }
 
 // MaintenanceFlow is that of a node's compaction, scrub and deletions. Its weight keeps many scans from starving compaction.

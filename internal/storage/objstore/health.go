@@ -29,6 +29,8 @@ type endpoint struct {
 	link         linkState
 	failureCount atomic.Int32
 	nextProbe    atomic.Int64 // nanoseconds since processStart
+	// readCount counts the reads in progress.
+	readCount atomic.Int64
 	// breaker is nil in a node.
 	breaker *circuitBreaker
 	// prefixesWithoutDeleted is the set of the prefixes of several pages in which [Store.ListDeleted] has found nothing.
@@ -97,9 +99,20 @@ func (s *Store) rankEndpoints(name string, salt uint64, preferred []string) []*e
 	return ranked
 }
 
+// preferLessLoaded swaps the first two of copies, which are ranked, if the first has over twice as many reads in progress. Otherwise
+// the reads of a scan would collect at the slowest store. At similar loads the rank decides, so one store's page cache holds a range.
+func preferLessLoaded(copies []*endpoint) {
+	if len(copies) > 1 && !copies[0].isSuspect() && !copies[1].isSuspect() && copies[0].readCount.Load() > 2*(copies[1].readCount.Load()+1) {
+		copies[0], copies[1] = copies[1], copies[0]
+	}
+}
+
 const (
 	// hedgeFraction is the share of requests that should take longer than the hedge delay.
 	hedgeFraction = 0.05
+	// bulkHedgeDelayFactor multiplies the hedge delay of a bulk read. A hedge costs a connection, and gains such a read nothing
+	// unless it has stalled.
+	bulkHedgeDelayFactor = 2
 	// maxBytesPerSecond is the highest throughput that is expected of a transfer. One S3 connection carries about 85 MB/s.
 	maxBytesPerSecond = 50 << 20
 	// largeTransferSize is the size from which the duration of a transfer depends on throughput rather than latency.
@@ -117,6 +130,8 @@ type latencyEstimator struct {
 	// timePerByte is 0 until a large transfer has succeeded.
 	timePerByte float64
 	floor       float64
+	// runningCount counts the operations that use the estimate.
+	runningCount atomic.Int64
 }
 
 func newLatencyEstimator(initial, floor time.Duration) *latencyEstimator {
@@ -142,7 +157,10 @@ func (l *latencyEstimator) planHedge(size int64) (delay time.Duration, slowByteC
 
 // observe records that a transfer of size bytes succeeded after elapsed.
 func (l *latencyEstimator) observe(elapsed time.Duration, size int64) {
-	const stepSize, ceiling, throughputWeight = 0.1, float64(2 * time.Second), 0.25
+	const maxStepSize, stepSizePerRound, ceiling, throughputWeight = 0.1, 0.5, float64(2 * time.Second), 0.25
+	// The slow samples of a round of concurrent transfers arrive after its fast ones. If each took a full step, the estimate would
+	// fall far below the percentile before the first slow one.
+	stepSize := min(maxStepSize, stepSizePerRound/float64(l.runningCount.Load()))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if float64(elapsed)-l.estimateTransferTime(size) > l.estimate {

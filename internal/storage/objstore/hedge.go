@@ -102,6 +102,11 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 	}()
 
 	hedgeDelay, slowByteCount := h.latency.planHedge(h.size)
+	if h.flow.IsBulk {
+		hedgeDelay, slowByteCount = bulkHedgeDelayFactor*hedgeDelay, bulkHedgeDelayFactor*min(slowByteCount, h.size)
+	}
+	h.latency.runningCount.Add(1)
+	defer h.latency.runningCount.Add(-1)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	for {

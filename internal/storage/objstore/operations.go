@@ -106,6 +106,7 @@ func (s *Store) ReadInto(ctx context.Context, object Object, offset int64, buffe
 			primaryCount++
 		}
 	}
+	preferLessLoaded(endpoints[:primaryCount])
 	if primaryCount == 0 {
 		primaryCount = len(endpoints)
 	}
@@ -148,6 +149,8 @@ func (s *Store) ReadCopyInto(ctx context.Context, location, name string, offset 
 
 func (e *endpoint) readInto(ctx context.Context, name string, offset int64, buffer []byte, progress *transfer) error {
 	progress.readObject = name
+	e.readCount.Add(1)
+	defer e.readCount.Add(-1)
 	body, err := e.Backend.Get(ctx, name, offset, int64(len(buffer)))
 	if e.traffic.reads.observe(err); err != nil {
 		return err
