@@ -6,7 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 )
 
-// backlog is the waiting requests of one tenant, oldest first.
+// backlog is the waiting requests of one tenant, in order of rank and then oldest first.
 type backlog struct {
 	requests []*Request
 	// cost is that of requests, and excessCost that of all but the oldest.

@@ -10,6 +10,7 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
@@ -40,13 +41,15 @@ type Config struct {
 	History time.Duration
 	// TargetDelay is the queueing delay above which the limit falls.
 	TargetDelay time.Duration
-	// MinSampleCount is the least number of latencies whose mean moves the limit. Where they vary by more than TargetDelay, the mean
-	// of a few would become a baseline that no later one reaches.
-	MinSampleCount int
 	// MinQueueCost may always wait, also after a stall has lowered the estimate of the throughput.
 	MinQueueCost float64
 	// MaxWait bounds the wait for admission. The queue is full once it takes a sixth of that to serve.
 	MaxWait time.Duration
+}
+
+// computeHeldCost returns what a request of cost counts toward the limit.
+func (c *Config) computeHeldCost(cost float64) float64 {
+	return min(cost, max(maxRequestShare*c.MinLimit, 1))
 }
 
 // Controller admits requests. It is not safe for concurrent use. Each now is the time since one fixed origin.
@@ -79,6 +82,8 @@ type Controller struct {
 type Request struct {
 	Tenant       string
 	Weight, Cost float64
+	// Rank orders the waiting requests of one tenant, lowest first. Those of equal rank are in order of arrival.
+	Rank int64
 
 	flow *flow
 	// heldCost is what the request counts toward the limit.
@@ -164,7 +169,7 @@ func (c *Controller) Submit(now time.Duration, r *Request) (decision Decision, r
 	if retryAfter := c.CheckTenant(r.Tenant); retryAfter > 0 {
 		return Refused, retryAfter
 	}
-	r.flow, r.heldCost = c.queue.OpenFlow(now, r.Tenant, r.Weight), min(r.Cost, max(maxRequestShare*c.config.MinLimit, 1))
+	r.flow, r.heldCost = c.queue.OpenFlow(now, r.Tenant, r.Weight), c.config.computeHeldCost(r.Cost)
 	r.retryAfter = 0
 	if c.config.History > 0 {
 		c.chargeRecentCost(now, r)
@@ -259,6 +264,12 @@ func (c *Controller) ObserveLatency(now, latency time.Duration) {
 	c.grantWaiting(now)
 }
 
+// SetLimit sets the limit, within the bounds of the Config. It is for a caller that does not use ObserveLatency.
+func (c *Controller) SetLimit(now time.Duration, limit float64) {
+	c.limit.value = min(max(limit, c.config.MinLimit), c.config.MaxLimit)
+	c.grantWaiting(now)
+}
+
 func (c *Controller) isAtLimit(f *flow) bool {
 	return c.inFlightCost >= c.limit.value*(1+c.queue.GetCreditFraction(f))
 }
@@ -290,7 +301,8 @@ func (c *Controller) grantWaiting(now time.Duration) {
 
 func (c *Controller) enqueueRequest(r *Request) {
 	state := &r.flow.State
-	if state.requests = append(state.requests, r); len(state.requests) == 1 {
+	index := sort.Search(len(state.requests), func(index int) bool { return state.requests[index].Rank > r.Rank })
+	if state.requests = slices.Insert(state.requests, index, r); len(state.requests) == 1 {
 		heap.Push(&c.backlogs, r.flow)
 		c.queue.SetWaiting(r.flow, true)
 	}

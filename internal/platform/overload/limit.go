@@ -42,7 +42,7 @@ func newAdaptiveLimit(config *Config) adaptiveLimit {
 func (l *adaptiveLimit) observeLatency(config *Config, now, latency time.Duration) {
 	l.latencySum, l.sampleCount = l.latencySum+latency, l.sampleCount+1
 	mean := l.latencySum / time.Duration(l.sampleCount)
-	if now-l.roundStart < max(minRoundTime, mean) || l.sampleCount < config.MinSampleCount {
+	if now-l.roundStart < max(minRoundTime, mean) {
 		return
 	}
 	if now-l.periodStart >= baselinePeriod {

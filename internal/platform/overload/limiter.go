@@ -130,6 +130,17 @@ func (l *Limiter) ObserveLatency(latency time.Duration) {
 	l.controller.ObserveLatency(now, latency)
 }
 
+// SetLimit is Controller.SetLimit.
+func (l *Limiter) SetLimit(limit float64) {
+	now := time.Since(l.createdAt)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.controller.SetLimit(now, limit)
+}
+
+// GetHeldCost returns what a request of cost counts toward the limit.
+func (l *Limiter) GetHeldCost(cost float64) float64 { return l.controller.config.computeHeldCost(cost) }
+
 // GetState is Controller.GetState.
 func (l *Limiter) GetState() State {
 	l.mutex.Lock()

@@ -11,8 +11,8 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/overload"
 )
 
-// Two overload controllers bound the elastic work of all tenants on a worker, which fair queueing only orders: one the scans that it
-// coordinates, and one the bytes that it reads.
+// Two limits bound the elastic work of all tenants on a worker, which fair queueing only orders: one the scans that it
+// coordinates, and the readWindow the bytes that it reads.
 //
 // Invariant: a permit expires, so a long scan or a stalled read delays other tenants for a bounded time.
 const (
@@ -23,17 +23,6 @@ const (
 	maxScanQueueTime, scanPermitTimeout                  = 20 * time.Second, 5 * time.Second
 	// scanCostTime is the duration of a scan that costs 1.
 	scanCostTime = 250 * time.Millisecond
-
-	// The read window follows the time to a read's first byte, which grows once the object store or the network queues.
-	minReadWindowPerCPUSlot, maxReadWindowFactor = 3 << 20, 64
-	targetReadDelay                              = 20 * time.Millisecond
-	readPermitTimeout                            = time.Second
-	// The latency of an object store varies by about targetReadDelay, and the mean of minReadSampleCount reads by an eighth of that.
-	minReadSampleCount = 64
-	// readOverheadBytes is what a request occupies of the window besides its bytes.
-	readOverheadBytes = 128 << 10
-	// StreamBytesPerSecond is the typical throughput of one read from an object store.
-	StreamBytesPerSecond = 85e6
 )
 
 func newScanLimiter() *overload.Limiter {
@@ -42,22 +31,13 @@ func newScanLimiter() *overload.Limiter {
 	})
 }
 
-func newReadLimiter(cpuSlotCount int) *overload.Limiter {
-	minWindow := float64(minReadWindowPerCPUSlot * max(cpuSlotCount, 2))
-	return overload.NewLimiter(overload.Config{
-		MinLimit: minWindow, MaxLimit: maxReadWindowFactor * minWindow, Credit: 8 * minWindow, TargetDelay: targetReadDelay, MinSampleCount: minReadSampleCount,
-		MaxWait: 365 * 24 * time.Hour, // A refusal would discard the query's work so far, so only query_timeout ends the wait.
-	})
-}
-
 // ObserveElasticWait reports how long an elastic query waited for a resource of this worker.
 func (w *Worker) ObserveElasticWait(wait time.Duration) { w.scanLimiter.ObserveLatency(wait) }
 
 // acquirePermit admits work of the query. The permit ends after timeout or with release, and getActualCost then returns its charge.
 func (q *Query) acquirePermit(
-	ctx context.Context, limiter *overload.Limiter, cost float64, timeout time.Duration, getActualCost func(elapsed time.Duration) float64,
+	ctx context.Context, limiter *overload.Limiter, request *overload.Request, timeout time.Duration, getActualCost func(elapsed time.Duration) float64,
 ) (release func(), err error) {
-	request := &overload.Request{Tenant: q.tenant.ID, Weight: q.tenant.Limits.Weight, Cost: cost}
 	if err := limiter.Acquire(ctx, request); err != nil {
 		return nil, err
 	}
@@ -76,7 +56,8 @@ func (q *Query) AdmitScan(ctx context.Context) (release func(), err error) {
 	if permitCount.Load() >= maxTenantScanPermits || failpoint.IsSet("disable/scan-queue") {
 		return func() {}, nil
 	}
-	release, err = q.acquirePermit(ctx, q.worker.scanLimiter, 1, scanPermitTimeout, func(elapsed time.Duration) float64 {
+	request := &overload.Request{Tenant: q.tenant.ID, Weight: q.tenant.Limits.Weight, Cost: 1}
+	release, err = q.acquirePermit(ctx, q.worker.scanLimiter, request, scanPermitTimeout, func(elapsed time.Duration) float64 {
 		permitCount.Add(-1)
 		return float64(elapsed) / float64(scanCostTime)
 	})
@@ -92,20 +73,4 @@ func (q *Query) AdmitScan(ctx context.Context) (release func(), err error) {
 		failure.RetryAfter = refusal.RetryAfter
 	}
 	return nil, failure
-}
-
-// admitRead waits until a read of byteCount bytes fits the window. It fails only if ctx ends.
-func (q *Query) admitRead(ctx context.Context, byteCount int64) (release func(), err error) {
-	if q.isInteractive() || failpoint.IsSet("disable/read-window") {
-		return func() {}, nil
-	}
-	limiter, cost := q.worker.readLimiter, float64(byteCount+readOverheadBytes)
-	defer func(start time.Time) { q.worker.ObserveElasticWait(time.Since(start)) }(time.Now())
-	return q.acquirePermit(ctx, limiter, cost, readPermitTimeout, func(elapsed time.Duration) float64 {
-		// The latency of an object store varies fourfold, so only a full window has enough reads for a mean.
-		if limiter.GetState().WaitingCount > 0 {
-			limiter.ObserveLatency(max(elapsed-time.Duration(float64(byteCount)/StreamBytesPerSecond*float64(time.Second)), time.Millisecond))
-		}
-		return cost
-	})
 }

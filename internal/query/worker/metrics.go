@@ -24,7 +24,7 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_scans_waiting", Help: "Scans that wait for admission."},
 		func() float64 { return float64(w.scanLimiter.GetState().WaitingCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_read_window_bytes", Help: "Bytes that elastic queries may read at once."},
-		func() float64 { return w.readLimiter.GetState().Limit })
+		func() float64 { return w.readWindow.limiter.GetState().Limit })
 	for name, getSize := range map[string]func() int64{"block": w.blocks.Size, "footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size, "time_filter": w.timeFilters.Size} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_cache_bytes", Help: "Size of a cache.", ConstLabels: prometheus.Labels{"cache": name}},
 			func() float64 { return float64(getSize()) })

@@ -33,11 +33,11 @@ type Query struct {
 	tenant tenant.Tenant
 	state  *tenantState
 
-	interactiveJobs, elasticJobs classJobs
-	tenantReadJob                *fairqueue.Job
-	rank                         *queryRank
-	memory                       queryMemory
-	plans                        sharedPlans
+	interactiveJobs, shortJobs, elasticJobs classJobs
+
+	rank   *queryRank
+	memory queryMemory
+	plans  sharedPlans
 	// isRefresh is set once the query is known to be a refresh.
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
@@ -63,7 +63,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			memory:    tenantMemory{queries: map[*queryMemory]struct{}{}},
 			refreshes: newScanResources(maxTenantScans),
 			others:    newScanResources(w.config.countTenantScans()),
-			reads:     fairqueue.NewScheduler(maxTenantReads),
+			reads:     newTenantReadSlots(),
 		}
 		w.tenants[owner.Ref()] = state
 	}
@@ -76,14 +76,12 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			id:               id,
 			tenant:           owner,
 			state:            state,
-			interactiveJobs:  w.newClassJobs(owner.ID+"/interactive", owner.Limits.Weight*interactiveWeightFactor, rank),
-			elasticJobs:      w.newClassJobs(owner.ID, owner.Limits.Weight, rank),
-			tenantReadJob:    state.reads.NewRankedJob(owner.ID, 1, &rank.value),
 			rank:             rank,
 			memory:           queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit, weight: owner.Limits.Weight, startKey: getStartKey(id)},
 			startedRowGroups: semaphore.NewWeighted(int64(w.config.countTenantScans() + maxFileScans)),
 			parallelScans:    semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
+		query.createJobs()
 		query.memory.preemption, query.memory.preempt = context.WithCancel(context.Background())
 		state.queries[id] = query
 	}

@@ -31,8 +31,8 @@ func ComputeDueTime(rowCount int64) int64 {
 // would take as long as the last, and all would hold their groups in memory at once.
 type queryRank struct {
 	value atomic.Int64
-	// isInteractive is set while the query is a short refresh.
-	isInteractive atomic.Bool
+	// isInteractive is set while the query is a short refresh, and isLong once it is not short.
+	isInteractive, isLong atomic.Bool
 	// turnCPUTime is constant.
 	turnCPUTime time.Duration
 
@@ -82,6 +82,7 @@ func (r *queryRank) expectRowGroups(footer *segment.Footer, indexes []int) {
 
 func (r *queryRank) updateLocked() {
 	isShort := max(r.cpuTime/time.Duration(r.memberCount), r.expectedCPUTime) < r.shortCPUTime
+	r.isLong.Store(!isShort)
 	r.isInteractive.Store(isShort && r.shortCPUTime == maxRefreshCPUTime)
 	if isShort || r.dueTime == 0 {
 		r.value.Store(int64(r.cpuTime))

@@ -99,14 +99,14 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) (da
 
 // read makes one range read within the tenant's share of reads.
 func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, error) {
-	query, file := r.query, r.file
+	query, file, jobs := r.query, r.file, r.query.getJobs()
 	cost := float64(requestCostBytes + location.Size)
-	tenantSlot, err := query.tenantReadJob.Acquire(ctx)
+	tenantSlot, err := jobs.tenantReads.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer tenantSlot.ReleaseCost(cost)
-	store, err := query.worker.store.WaitForReadShare(ctx, query.getJobs().storeFlow)
+	store, err := query.worker.store.WaitForReadShare(ctx, jobs.storeFlow)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 		return nil, err
 	}
 	defer releaseAdmission()
-	workerSlot, err := query.getJobs().reads.Acquire(ctx)
+	workerSlot, err := jobs.reads.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}

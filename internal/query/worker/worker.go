@@ -70,15 +70,16 @@ type Worker struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	cpu, reads, fillScans    *fairqueue.Scheduler
-	scanLimiter, readLimiter *overload.Limiter
-	memory                   *memoryPool
-	footers                  *cache.Cache[catalogclient.FileID, *segment.Footer]
-	ranges                   *cache.Cache[rangeKey, []byte]
-	blocks                   *cache.Cache[blockKey, []byte]
-	timeFilters              *cache.Cache[rowGroupKey, *scan.TimeFilter]
-	deletions                *cache.Cache[string, *plan.Plan]
-	filters                  *cache.Cache[filterKey, bloom.Filter]
+	cpu, reads, fillScans *fairqueue.Scheduler
+	scanLimiter           *overload.Limiter
+	readWindow            *readWindow
+	memory                *memoryPool
+	footers               *cache.Cache[catalogclient.FileID, *segment.Footer]
+	ranges                *cache.Cache[rangeKey, []byte]
+	blocks                *cache.Cache[blockKey, []byte]
+	timeFilters           *cache.Cache[rowGroupKey, *scan.TimeFilter]
+	deletions             *cache.Cache[string, *plan.Plan]
+	filters               *cache.Cache[filterKey, bloom.Filter]
 
 	held heldOutputs
 
@@ -94,7 +95,7 @@ type rangeKey struct {
 // tenantState exists while a tenant has a query on this worker.
 type tenantState struct {
 	queries           map[string]*Query
-	reads             *fairqueue.Scheduler
+	reads             tenantReadSlots
 	memory            tenantMemory
 	refreshes, others *scanResources
 	scanPermitCount   atomic.Int64
@@ -122,7 +123,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		cpu:         fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit),
 		reads:       fairqueue.NewScheduler(readSlots),
 		fillScans:   fairqueue.NewScheduler(fillScansPerCPUSlot * config.CPUSlots),
-		readLimiter: newReadLimiter(config.CPUSlots),
+		readWindow:  newReadWindow(config.CPUSlots),
 		scanLimiter: newScanLimiter(),
 		memory:      &memoryPool{capacity: config.MemoryBytes, tenants: map[*tenantMemory]struct{}{}},
 		footers:     cache.New[catalogclient.FileID, *segment.Footer](config.CacheBytes / 8),
