@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -91,9 +93,16 @@ func TestLargeFilterIsReadWholeByTheSecondLookup(t *testing.T) {
 
 func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile)
+	tinyObject := storage.GetFiles(logs)[0].Object
 	for index := range 3 {
 		addIntermediateFile(t, storage, tinyFile+index*largeFile)
 	}
+	storage.SetHook(func(_ context.Context, _ objstoretest.Operation, name string) error {
+		if name != tinyObject {
+			time.Sleep(time.Microsecond) // Otherwise the probe can end first, which cancels the tiny file's task.
+		}
+		return nil
+	})
 	const sql = "SELECT sequence FROM logs WHERE service IN ('service-3', 'absent1') ORDER BY _time DESC, sequence DESC LIMIT 2"
 	runInSimulatedTime(t, func(t *testing.T) { // A task that takes time starts further files.
 		response := runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), newRequest(sql))
