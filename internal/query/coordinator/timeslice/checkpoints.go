@@ -49,8 +49,8 @@ type checkpointState struct {
 	replaced            []objstore.Object
 	writtenAt           time.Time
 	hasChanged, hasFill bool
-	// replayBytes is what the updates since the last write have read.
-	replayBytes int64
+	// replayBytes is what the updates since the last write have read. writtenBytes is the size of that write, which includes kept rows.
+	replayBytes, writtenBytes int64
 }
 
 func (c *checkpointState) noteChange(isFill bool) {
@@ -58,7 +58,7 @@ func (c *checkpointState) noteChange(isFill bool) {
 }
 
 func (t *tenantWindows) isCheckpointDue() bool {
-	if t.hasFill || t.replayBytes >= max(minReplayBytes, replayFactor*min(t.size, maxCheckpointBytes)) {
+	if t.hasFill || t.replayBytes >= max(minReplayBytes, replayFactor*max(min(t.size, maxCheckpointBytes), t.writtenBytes)) {
 		return time.Since(t.writtenAt) >= fillCheckpointInterval
 	}
 	return t.hasChanged && time.Since(t.writtenAt) >= checkpointInterval
@@ -289,7 +289,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	s.metrics.checkpoints.WithLabelValues("write", getResultLabel(err)).Inc()
 	s.mutex.Lock()
 	if t.hasChanged = t.hasChanged || err != nil; err == nil {
-		t.replaced = []objstore.Object{{Name: name, Locations: locations}}
+		t.replaced, t.writtenBytes = []objstore.Object{{Name: name, Locations: locations}}, int64(len(data))
 	}
 	s.mutex.Unlock()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/spill"
 	"github.com/zorvane/zorvane/internal/query/exec"
@@ -160,6 +161,13 @@ func (u *update) readCutRows(ctx context.Context) (err error) {
 		return nil
 	}
 	leaf, covered := &u.set.leaves[index], u.set.spans[u.set.findSpan(u.start)]
+	query := u.store.Worker.OpenQuery(u.Tenant, worker.NewQueryID(time.Now()))
+	defer query.Close()
+	size := 2 * leaf.sumRowBytes() // A split copies the rows.
+	if err := query.Budget().Reserve(size); err != nil {
+		return err
+	}
+	defer query.Budget().Release(size)
 	if u.cutRows, err = leaf.readRows(); err != nil || covered.Width <= covered.RowWidth || leaf.sumRowBytes() <= maxUnsplitBytes {
 		return err
 	}
