@@ -24,6 +24,8 @@ type snapshotFiles struct {
 	// commits holds the writers' files that are newer than a span, if hasCommits is set.
 	commits    []catalogclient.File
 	hasCommits bool
+	// end is that of the last range.
+	end int64
 }
 
 // getChangedFiles returns files that include each one with rows that the spans lack.
@@ -73,7 +75,7 @@ func (u *update) listFilesOnce(ctx context.Context, ranges []plan.TimeRange) (*s
 	if err != nil {
 		return nil, err
 	}
-	files, last := &snapshotFiles{Listing: *listings[0]}, listings[len(listings)-1]
+	files, last := &snapshotFiles{Listing: *listings[0], end: math.MinInt64}, listings[len(listings)-1]
 	files.Snapshot, files.History, files.Files = cmp.Or(u.Snapshot, files.Snapshot), last.History, nil
 	switch {
 	case last.History.Epoch == 0, newest > last.Snapshot && last.IsStale:
@@ -84,6 +86,7 @@ func (u *update) listFilesOnce(ctx context.Context, ranges []plan.TimeRange) (*s
 		return nil, ErrSnapshotPassed
 	}
 	for index, bounds := range ranges {
+		files.end = bounds.Max
 		listed := slices.DeleteFunc(listings[index].Files, func(file catalogclient.File) bool { return file.OldestRevision > files.Snapshot })
 		// A compaction between two listings would leave some rows in two files. Its output is newer than the first listing.
 		if slices.ContainsFunc(listed, func(file catalogclient.File) bool {
@@ -108,6 +111,23 @@ func (u *update) listFilesOnce(ctx context.Context, ranges []plan.TimeRange) (*s
 		files.hasCommits = last.History.FindExpiredRevision(oldest) <= oldest
 	}
 	return files, nil
+}
+
+// extendPastEnd lets the listing of gaps show whether the times that the next refresh adds have events yet. Once a merge has mixed
+// older commits with the newer ones, its file would overlap those times.
+func (u *update) extendPastEnd(gaps []plan.TimeRange) []plan.TimeRange {
+	if last := len(gaps) - 1; last >= 0 && gaps[last].Max == u.bounds.Max && u.bounds.Max >= time.Now().UnixNano()-clockTolerance && !u.isDivision {
+		gaps[last].Max = addSaturating(u.bounds.Max, int64(idleAge))
+	}
+	return gaps
+}
+
+// findEmptyEnd returns sliceSet.emptyEnd for a window that ends at end.
+func (f *snapshotFiles) findEmptyEnd(end int64) span {
+	if len(f.Files) > 0 && getFileBounds(f.Files).Max > end || f.end <= end {
+		return span{}
+	}
+	return span{plan.GridSpan{TimeRange: plan.TimeRange{Min: end + 1, Max: f.end}}, f.Snapshot}
 }
 
 // selectFiles returns the files that overlap grid and satisfy isSelected, which may be nil.

@@ -54,6 +54,23 @@ func TestAlignedRefreshScansOnlyNewRows(t *testing.T) {
 	}
 }
 
+func TestRefreshWithAnEndDoesNotScanTheMergeOfOldAndNewCommits(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitHistory(time.Minute, 2, 300)
+		time.Sleep(time.Minute)
+		p := panel{sql: panelStatements[0], window: 30 * time.Minute, bucket: time.Hour}
+		x.fillWindow(p.newRequest(0))
+		for step := range 5 {
+			time.Sleep(20 * time.Second)
+			x.commitEvents(30, time.Second, 9*time.Second)
+			x.storage.Compact(x.t, logs)
+			if scannedCount := x.countScannedRows(p.newRequest(0)); step > 0 {
+				require.Equal(x.t, 30, scannedCount, "step %d", step)
+			}
+		}
+	})
+}
+
 func TestWideCellIsDividedBeforeTheStartCutsIt(t *testing.T) {
 	runWithTable(t, 1, defaultConfig, func(x *testTable) {
 		const window = 7 * 24 * time.Hour

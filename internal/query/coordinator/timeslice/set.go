@@ -80,6 +80,8 @@ type sliceSet struct {
 	fieldBounds map[int]plan.TimeRange
 	// alignment divides each start of the window in this process. It is 0 before the first.
 	alignment int64
+	// emptyEnd follows the last end of the window, and had no event at its snapshot. That is 0 if no such times are known.
+	emptyEnd span
 	// updatedAt is the wall time of the last update, in Unix nanoseconds.
 	updatedAt int64
 	// cutoff, unless nil, is the time of the last row that a plan with a TimeOrder needs. Its only leaf may lack older ones.

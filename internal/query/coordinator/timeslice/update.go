@@ -124,7 +124,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	set := u.set
 	u.restrictSet()
 	set.noteStart(u.start)
-	files, err := u.listChanges(ctx, u.listNeededRanges())
+	files, err := u.listChanges(ctx, u.extendPastEnd(u.listNeededRanges()))
 	if err != nil {
 		return false, err
 	}
@@ -170,6 +170,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	isEmpty := len(set.spans) == 0
 	u.noteStep(files, isComplete && !isEmpty)
 	jobs := u.planJobs(files, gapGrid)
+	set.emptyEnd = files.findEmptyEnd(u.bounds.Max)
 	jobs[len(jobs)-1].IsFirstStep = isEmpty && (!u.isDivision || u.kept.RowWidth != 0)
 	jobs[len(jobs)-1].CutsStart = isComplete && u.kept.RowWidth != 0
 	results, err := u.runJobs(ctx, jobs)
@@ -280,6 +281,10 @@ func (u *update) planJobs(files *snapshotFiles, gapGrid plan.Grid) (jobs []Job) 
 	if oldest, _ := set.getSnapshots(); files.hasCommits {
 		// A gap that had no rows at that snapshot, as after the previous end of the window, needs only the commits.
 		gapGrid = slices.DeleteFunc(gapGrid, func(gap plan.GridSpan) bool {
+			if empty := set.emptyEnd; oldest > 0 && oldest <= empty.Snapshot && empty.Snapshot <= files.Snapshot && empty.Contains(gap.TimeRange) {
+				set.addSpan(span{gap, empty.Snapshot})
+				return true
+			}
 			wasEmpty := oldest > 0 && !slices.ContainsFunc(files.Files, func(file catalogclient.File) bool {
 				return file.OldestRevision <= oldest && gap.Overlaps(worker.GetTimeRange(&file))
 			})
