@@ -40,7 +40,16 @@ A record now also has the old reading of that time, and [both are searched](bugs
 
 What remains: a regrouped retry after the raise revives an event that was sent before it and then deleted, if the review changes its time. Comparing both readings needs a second time and hash for each row, and was not built.
 Likewise, an event with an ID whose time the review changes is stored twice if its first attempt precedes the raise, and a regrouped retry follows it. `TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected` shows that.
-Any switch has such an instant, unless an event claims two keys, which the claim log does not allow.
+A claim of version 3 is a hash of the ID and the old time. After the raise, an event that matches it may be its retry, or another event with that ID and, say, another `tz`. No claim can tell these histories apart.
+
+| option | result |
+|---|---|
+| Keep the old time as the event's key time | Built in three lines. The retry had its first key, but of four distinct events only two had distinct keys, so two would be dropped. `TestEventsThatOnlyTheReviewTellsApartHaveDistinctKeys` now forbids that |
+| The same for a window after the raise, or for events timed before it | Not built. The first only moves the instant of the switch. The second keeps that loss for every backfill |
+| Claim both keys | Not built. Two copies could each win one key, and both be dropped |
+| Search the files for the ID at the old time, and compare all fields | Not built. It is exact once the first attempt is committed, but needs a second time in each row of a record, and a lookup for each corrected event |
+
+So the duplicate stays, as the lesser harm.
 
 ## Cost
 

@@ -59,6 +59,19 @@ func TestKnownBugRegroupedRetryAcrossTheRaiseHasAnotherKeyIfItsTimeIsCorrected(t
 	knownbugs.ReportResult(t, first[0] != second[0], "the event has the keys %x and %x", first[0].Key, second[0].Key)
 }
 
+// Cluster version 3 gives each pair one key, so keeping its keys would drop the second event.
+func TestEventsThatOnlyTheReviewTellsApartHaveDistinctKeys(t *testing.T) {
+	t.Parallel()
+	_, records := sendAtVersions(t, []int{release.ClusterVersion4}, `
+		{"id":1,"time":"2026-12-10 09:15:20","tz":"+02:00"}{"id":1,"time":"2026-12-10 09:15:20","tz":"-08:00"}
+		{"id":2,"date":"2026-12-10 00:00:00","time":"09:15:20"}{"id":2,"date":"2026-12-10 00:00:00","time":"11:00:00"}`)
+	keys := map[batch.RequestID]bool{}
+	for _, eventKey := range records[0].AppendEventKeys(nil) {
+		keys[eventKey.Key] = true
+	}
+	require.Len(t, keys, 4)
+}
+
 func TestDistinctIDsOfATableHaveDistinctKeys(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
