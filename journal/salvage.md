@@ -8,7 +8,7 @@ Four faults left intact objects in the bucket, and the cluster without their eve
 | Every disk but the bucket is lost within 2 s of a commit | 700 of 800 visible events | 800 of 800 |
 | A restore with a gap that has a deletion of 10 of 100 events | 100 visible | 90, and the time from which to repeat the rest |
 | A forced restore from a file whose manifest was collected | 0 of 10 | 10 of 10 |
-| Every copy of a manifest is lost | 503 for good | 20 of 20 at first; now only if the controller has read it |
+| Every copy of a manifest is lost | 503 for good | 20 of 20, if the entry has a digest or the controller has read it |
 
 ## Commits after the end of the change log
 
@@ -58,5 +58,5 @@ time range. The manifest's entry has their sums for each tenant and table, and t
 | 4 packs that each have a file of the same 100 tenants | Gives up after 2^27 steps, in about 1 s |
 
 The last is a subset-sum problem. The checksum of a section cannot decide it, because it covers revisions that no pack has. Only a description in each file would, for files written later.
-The only result is the original one only if no pack is lost. That was [overlooked at first](bugs/rebuild-gives-pack-to-other-tenant.md), so now only a controller that has read the manifest rebuilds it.
+The only result is the original one only if no pack is lost. That was [overlooked at first](bugs/rebuild-gives-pack-to-other-tenant.md), so the set of packs now needs a proof: the controller has read the manifest, or the entry has a [digest of their names](bugs/manifest-lost-between-terms.md).
 A rebuilt file gets the revisions of its section, so it expires with that section's newest file.

@@ -81,7 +81,8 @@ func (c *Controller) newTerm(lifetime context.Context, leadership *metastore.Lea
 		Health: t.health, Metrics: c.metrics.compaction, Logger: c.Logger,
 	})
 	leases := c.Metastore.NewUploadLeases(lifetime)
-	rewriter := &sealing.Rewriter{Objects: c.Objects, Swapper: swapper, AcquireName: func(ctx context.Context) (string, func(), error) {
+	getClusterVersion := func() int { return c.Views.GetView().ClusterVersion }
+	rewriter := &sealing.Rewriter{Objects: c.Objects, Swapper: swapper, GetClusterVersion: getClusterVersion, AcquireName: func(ctx context.Context) (string, func(), error) {
 		lease, err := leases.Acquire(ctx)
 		if err != nil {
 			return "", nil, err

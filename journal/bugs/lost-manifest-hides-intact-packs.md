@@ -7,4 +7,4 @@
 - **Left:** a manifest with several packs that many small tenants share, and one of whose packs is lost too.
 - **Cost:** the controller reads every copy of those packs once. Their files expire with the newest file of their table in that manifest.
 - **Tests:** `TestLostManifestIsRebuiltFromItsPacks`, `TestAssignmentIsTheOriginalOneOrNone`, `TestKnownBugLostManifestOfManySmallTenantsIsNotRebuilt`.
-- **Later:** the rebuild from unreferenced packs was [withdrawn](rebuild-gives-pack-to-other-tenant.md).
+- **Later:** the rebuild from unreferenced packs was [withdrawn](rebuild-gives-pack-to-other-tenant.md), and returned with [a digest](manifest-lost-between-terms.md).

@@ -5,5 +5,5 @@
 - **Cause:** the only assignment is the original one only if no pack is lost, and each manifest was solved alone.
 - **Tried:** solving all lost manifests before any swap, and refusing those that may share a pack. An orphan with equal numbers could still be taken. A file does not name its tenant, and a section's checksum covers revisions and locations that no pack has.
 - **Fix:** a manifest is rebuilt only by a controller that has read it, and so knows its packs.
-- **Cost:** a manifest that is lost before a term has read it gives 503 until its files expire, as in the previous release.
-- **Tests:** `TestLostManifestTakesNoEqualPackOfAnotherTenant`, `TestKnownBugManifestLostBetweenTermsIsNotRebuilt`.
+- **Cost:** a manifest that was lost before a term had read it gave 503 until its files expired, as in the previous release. That was [fixed later](manifest-lost-between-terms.md) for new manifests.
+- **Test:** `TestLostManifestTakesNoEqualPackOfAnotherTenant`.

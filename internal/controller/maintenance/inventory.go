@@ -107,7 +107,7 @@ func (r *Reconciler) reconcileObjects(ctx context.Context) error {
 	}
 	plan := r.planRepairs(inventories, snapshot, references)
 	corrupt, corruptErr := r.listCorruptManifests(ctx, references)
-	if len(plan.unreachable) == 0 && (plan.lostCount > 0 || len(corrupt) > 0) {
+	if len(plan.unreachable) == 0 && (plan.lostCount > 0 || len(corrupt) > 0 || references.CheckComplete() != nil) {
 		r.startRebuild(ctx, inventories, corrupt)
 	}
 	complete, err := r.repairCopies(ctx, inventories, plan)

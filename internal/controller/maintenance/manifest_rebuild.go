@@ -36,11 +36,15 @@ func (r *Reconciler) startRebuild(ctx context.Context, inventories []*inventory,
 	}
 	go func() {
 		start := time.Now()
-		count, err := r.References.RebuildManifests(ctx, func(object string) bool {
-			return countListedCopies(inventories, object) > 0 && !slices.Contains(corruptManifests, object)
-		})
-		if count > 0 {
-			r.Logger.Warn("lost manifests were rebuilt from their packs", "count", count)
+		unreferenced, err := r.listUnreferenced(ctx, inventories)
+		if err == nil {
+			var count int
+			seemsIntact := func(object string) bool {
+				return countListedCopies(inventories, object) > 0 && !slices.Contains(corruptManifests, object)
+			}
+			if count, err = r.References.RebuildManifests(ctx, seemsIntact, unreferenced); count > 0 {
+				r.Logger.Warn("lost manifests were rebuilt from their packs", "count", count)
+			}
 		}
 		if err == nil || ctx.Err() != nil {
 			r.isRebuilding.Store(false)
@@ -49,4 +53,25 @@ func (r *Reconciler) startRebuild(ctx context.Context, inventories []*inventory,
 		r.Logger.Error("a lost manifest cannot be rebuilt from its packs", "error", err)
 		time.AfterFunc(rebuildPauseRatio*time.Since(start), func() { r.isRebuilding.Store(false) })
 	}()
+}
+
+// listUnreferenced returns the packs of inventories that had no entry, and that no garbage record names.
+func (r *Reconciler) listUnreferenced(ctx context.Context, inventories []*inventory) (unreferenced []ListedObject, err error) {
+	replacedObjects, err := findReplacedObjects(ctx, r.Store)
+	objects := map[string]*unrecordedObject{}
+	for _, listing := range inventories {
+		for index, name := range listing.unrecorded {
+			if _, isReplaced := replacedObjects[name]; isReplaced {
+				continue
+			} else if objects[name] == nil {
+				objects[name] = &unrecordedObject{copySizes: map[string]int64{}}
+			}
+			objects[name].copySizes[listing.location] = listing.unrecordedSizes[index]
+		}
+	}
+	for name, object := range objects {
+		locations, size := object.listWholeCopies()
+		unreferenced = append(unreferenced, ListedObject{objstore.Object{Name: name, Locations: locations}, size})
+	}
+	return unreferenced, err
 }

@@ -14,9 +14,9 @@ type References interface {
 	LoadReferences(ctx context.Context) (ReferenceSet, error)
 	// UpdateLocations records where repaired objects have their copies. It ignores objects that are no longer referenced.
 	UpdateLocations(ctx context.Context, relocations []Relocation) error
-	// RebuildManifests replaces each manifest that this term has read, and that has no intact copy, by one that it builds from the packs, if their contents allow only one.
-	// seemsIntact is false for a manifest that no location lists, or that the scrub has reported.
-	RebuildManifests(ctx context.Context, seemsIntact func(object string) bool) (rebuiltCount int, err error)
+	// RebuildManifests replaces each manifest without an intact copy by one that it builds from the packs, if it can prove which they were, and their contents allow only one.
+	// seemsIntact is false for a manifest that no location lists, or that the scrub has reported. unreferenced is from a listing of every location.
+	RebuildManifests(ctx context.Context, seemsIntact func(object string) bool, unreferenced []ListedObject) (rebuiltCount int, err error)
 }
 
 // ReferenceSet describes each object that one snapshot references by an entry, whether that is in the metastore or in a manifest.

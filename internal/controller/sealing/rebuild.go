@@ -44,7 +44,7 @@ type packContents struct {
 }
 
 // RebuildManifests implements [maintenance.References].
-func (r References) RebuildManifests(ctx context.Context, seemsIntact func(object string) bool) (rebuiltCount int, err error) {
+func (r References) RebuildManifests(ctx context.Context, seemsIntact func(object string) bool, unreferenced []maintenance.ListedObject) (rebuiltCount int, err error) {
 	objects, err := r.Loader.LoadObjects(ctx)
 	if err != nil {
 		return 0, err
@@ -52,11 +52,12 @@ func (r References) RebuildManifests(ctx context.Context, seemsIntact func(objec
 	var errs []error
 	filesByObject := map[string][]segment.Info{}
 	for lost := range objects.Entries(packmeta.TierManifest, packmeta.TierManifest) {
-		// Only an earlier read proves which packs it had. An unreferenced pack with the right numbers may be another tenant's.
-		if objects.IsUnreadable(lost.Object) || seemsIntact(lost.Object) || !r.Rewriter.IsLost(ctx, lost) {
+		// Only an earlier read or the digest proves which packs it had. An unreferenced pack with the right numbers may be another tenant's.
+		isUnread := objects.IsUnreadable(lost.Object)
+		if isUnread && lost.Manifest.PackDigest == 0 || !isUnread && seemsIntact(lost.Object) || !r.Rewriter.IsLost(ctx, lost) {
 			continue
 		}
-		packs, err := r.Rewriter.readContents(ctx, lost, listSealedPacks(objects, lost), filesByObject)
+		packs, err := r.Rewriter.readContents(ctx, lost, listCandidates(objects, lost, unreferenced), filesByObject)
 		if err == nil {
 			err = checkDeletions(objects, lost)
 		}
@@ -72,9 +73,16 @@ func (r References) RebuildManifests(ctx context.Context, seemsIntact func(objec
 	return rebuiltCount, errors.Join(errs...)
 }
 
-// listSealedPacks returns the packs of lost, which this term has read before its loss.
-func listSealedPacks(objects *manifest.ObjectSet, lost packmeta.Entry) (candidates []maintenance.ListedObject) {
-	for entry := range objects.Entries(packmeta.TierFinal, packmeta.TierFinal) {
+// listCandidates returns objects that include the packs of lost.
+func listCandidates(objects *manifest.ObjectSet, lost packmeta.Entry, unreferenced []maintenance.ListedObject) (candidates []maintenance.ListedObject) {
+	if objects.IsUnreadable(lost.Object) {
+		return slices.DeleteFunc(slices.Clone(unreferenced), func(object maintenance.ListedObject) bool {
+			lease, err := packmeta.ParseObjectLease(object.Name)
+			_, hasEntry := objects.GetEntry(object.Name)
+			return err != nil || hasEntry || lease > lost.Revision // A lease's ID is the revision that granted it.
+		})
+	}
+	for entry := range objects.Entries(packmeta.TierFinal, packmeta.TierFinal) { // This term has read the manifest before its loss.
 		if owner, _ := objects.FindManifest(entry.Object); owner.Pack != nil && owner.Object == lost.Object {
 			candidates = append(candidates, maintenance.ListedObject{Object: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Size: entry.Size})
 		}
@@ -140,6 +148,9 @@ func (r *Rewriter) rebuildManifest(ctx context.Context, lost packmeta.Entry, pac
 				return err
 			}
 		}
+	}
+	if digest := lost.Manifest.PackDigest; digest != 0 && digest != packmeta.HashPackNames(entries) {
+		return errors.New("the only packs that fit its sections are not those that it had, so one of those is lost")
 	}
 	name, release, err := r.AcquireName(ctx)
 	if err != nil {

@@ -9,10 +9,48 @@ import (
 
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
+func TestLostManifestTakesNoEqualOrphan(t *testing.T) {
+	c, first, second := startSealingCluster(t)
+	stop := c.StartCatalog()
+	file := c.NewFile(first, 1)
+	commitAndSeal(t, c, file)
+	file.Stream = second
+	commitAndSeal(t, c, file)
+	waitForGarbageCollection(t, c)
+	lostPack, remaining, manifests := c.ListFiles(first)[0].Object, c.ListFiles(second)[0], listEntries(t, c, packmeta.TierManifest)
+	require.Len(t, manifests, 2)
+	if manifests[0].Segments[0].Tenant != first.Tenant {
+		slices.Reverse(manifests)
+	}
+	stop()
+	for _, object := range []string{lostPack, manifests[0].Object, manifests[1].Object} {
+		require.NoError(t, c.Objects.Delete(t.Context(), object))
+	}
+	c.StartCatalog()
+	hasEntry := func(lost packmeta.Entry) bool {
+		_, exists := c.Controller.Entries.GetEntry(lost.Object)
+		return exists
+	}
+	c.WaitUntil("the manifest that has its pack is rebuilt", func() bool { return !hasEntry(manifests[1]) })
+	require.Equal(t, remaining.Object, c.ListFiles(second)[0].Object)
+	data, err := c.Objects.ReadRange(t.Context(), objstore.Object{Name: remaining.Object}, remaining.Offset, remaining.Size)
+	require.NoError(t, err)
+	_, err = c.Objects.Put(t.Context(), packmeta.NewObjectName(int64(1)), data)
+	require.NoError(t, err)
+	for range 3 {
+		storagetest.WaitForInventories(c)
+	}
+	require.True(t, hasEntry(manifests[0]))
+}
+
+// At cluster version 3, an entry has no digest of its packs.
 func TestLostManifestTakesNoEqualPackOfAnotherTenant(t *testing.T) {
 	c, first, second := startSealingCluster(t)
+	c.SetClusterVersion(release.ClusterVersion3)
 	stop := c.StartCatalog()
 	file := c.NewFile(first, 1)
 	commitAndSeal(t, c, file)

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -34,6 +35,8 @@ type Objects interface {
 type Rewriter struct {
 	Objects Objects
 	Swapper *swap.Swapper
+	// GetClusterVersion decides the format of a new manifest's entry.
+	GetClusterVersion func() int
 	// AcquireName returns a new object name. Its upload lease is renewed until release is called.
 	AcquireName func(context.Context) (name string, release func(), err error)
 }
@@ -125,6 +128,9 @@ func (r *Rewriter) uploadManifest(ctx context.Context, name string, entries []pa
 	output, data, err := manifest.Encode(name, entries)
 	if err != nil {
 		return output, err
+	}
+	if r.GetClusterVersion() >= release.ClusterVersion4 {
+		output.Manifest.PackDigest = packmeta.HashPackNames(entries)
 	}
 	if isReclaim {
 		ctx = objstore.MarkAsReclaim(ctx)

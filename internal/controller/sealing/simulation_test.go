@@ -31,6 +31,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
 	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -202,7 +203,9 @@ func (w *world) startController(ctx context.Context) modelIndex {
 	index, logger := w.startIndex(ctx, fmt.Sprint("watch ", store.ownTerm)), slog.New(slog.DiscardHandler)
 	counters, gauge := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "count"}, []string{"kind"}), prometheus.NewGauge(prometheus.GaugeOpts{Name: "value"})
 	problems, swapper := health.NewRegistry(logger, counters), swap.NewSwapper(store, index, w)
-	rewriter := &sealing.Rewriter{Objects: recordingStore{w.objects, w}, Swapper: swapper, AcquireName: w.acquireName}
+	rewriter := &sealing.Rewriter{
+		Objects: recordingStore{w.objects, w}, Swapper: swapper, AcquireName: w.acquireName, GetClusterVersion: func() int { return release.ClusterVersion4 },
+	}
 	sealer := &sealing.Sealer{
 		Delay: 4 * time.Second, Limits: modelLimits, Entries: index, Views: w, Rewriter: rewriter, GetTime: w.getTime,
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/zorvane/zorvane/internal/metadata/internal/frame"
 )
 
@@ -14,6 +16,16 @@ type Manifest struct {
 	PackCount int
 	// Sections is parallel to Pack.Segments.
 	Sections []Section
+	// PackDigest is [HashPackNames] of the sealed entries. It proves which packs a lost manifest had. It is 0 before cluster version 4.
+	PackDigest uint64
+}
+
+// HashPackNames returns a hash of the objects of entries that does not depend on their order.
+func HashPackNames(entries []Entry) (digest uint64) {
+	for _, entry := range entries {
+		digest += xxh3.HashString(entry.Object)
+	}
+	return digest
 }
 
 // Section is the part of a section's summary that a [Segment] has no field for.
@@ -59,6 +71,9 @@ func appendSealing(b []byte, pack *Pack) []byte {
 		b = binary.AppendUvarint(b, uint64(section.ByteCount))
 		b = binary.AppendUvarint(b, uint64(section.FirstExpiryRevision))
 	}
+	if pack.Manifest.PackDigest != 0 {
+		b = binary.AppendUvarint(b, pack.Manifest.PackDigest)
+	}
 	return b
 }
 
@@ -70,6 +85,9 @@ func readSealing(d *frame.Decoder, pack *Pack) {
 	pack.Manifest = &Manifest{PackCount: int(d.ReadUvarint()), Sections: make([]Section, len(pack.Segments))}
 	for index := range pack.Manifest.Sections {
 		pack.Manifest.Sections[index] = Section{FileCount: int(d.ReadUvarint()), ByteCount: int64(d.ReadUvarint()), FirstExpiryRevision: int64(d.ReadUvarint())}
+	}
+	if d.HasMore() {
+		pack.Manifest.PackDigest = d.ReadUvarint()
 	}
 }
 
