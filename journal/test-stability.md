@@ -208,10 +208,11 @@ Each failed once in CI, and repeated with 48 copies on 32 cores.
 | `TestOnlyAnIdempotentRequestIsRepeated`, 377 of 7,200 | gRPC lets calls use a connection before it reports `Ready`, so the next call took it for a new one, and was not repeated | A connection that has opened a stream is established while it reports `Connecting`. 0 of 7,200 |
 | `TestFirstQueryIsSupersededOnlyByOneWithAnotherStart`, 21 of 1,440 | The restarted query and its successor both ask for the lock. The test required that the successor runs the fill, but either is correct | It checks the restart by both queries' ends in simulated time. It fails if no query, or every query, supersedes. 0 of 1,440 |
 
-## Two single failures
+## Rare failures
 
 | test | cause | fix |
 |---|---|---|
 | `TestNoKeyDecryptsTheLoggedLabelsOfErasedEvents`, one timeout | The tenant's first save and the controller can each upload a key. The loser is an orphan until its lease is rotated after a minute, which is the test's timeout. Forcing that race gave the same timeout, after 60 s in the stage `orphans`. We infer that it was this one | The test saves once the key exists |
 | The same, 2 of 96 with 32 copies on 4 busy cores | A read got 503 `document_key_unavailable`. By reading, the catalog marks its key as stale if the metastore takes 100 ms | The test repeats that read. 0 of 288 |
 | `TestDemoRestartAddsNoHistory`, once | It read "7,000 events so far", which the page shows while the query runs | It waits for the final count |
+| `TestCopiesOfAPackThatOnlyABackupNamesAreCounted`, 3 and 12 of 100 | It verifies another store than the controller's, which lacked the usage object if the controller had written one by then | It stops the controller, and copies its objects. 0 of 400 |

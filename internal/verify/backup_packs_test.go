@@ -22,11 +22,21 @@ func TestCopiesOfAPackThatOnlyABackupNamesAreCounted(t *testing.T) {
 	name, err := backup.Create(ctx, c.Metastore.Recovery, store, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, c.Metastore.DeleteTenant(ctx, "acme"))
-	c.StartCatalog()
+	stop := c.StartCatalog()
 	c.WaitUntil("the pack is replaced", func() bool {
 		records, err := c.Metastore.ListGarbage(ctx)
 		return err == nil && len(records) > 0
 	})
+	stop()
+	scan, err := c.Metastore.ScanEntries(ctx)
+	require.NoError(t, err)
+	for entry := range scan.ScannedEntries { // The controller may have stored the usage by now.
+		data, err := c.Objects.ReadRange(ctx, objstore.Object{Name: entry.Object}, 0, entry.Size)
+		require.NoError(t, err)
+		for _, location := range entry.Locations {
+			require.NoError(t, store.PutCopy(ctx, location, entry.Object, data))
+		}
+	}
 	options := verify.Options{ListStoredBackups: backup.List}
 	verified := &storagetest.Cluster{Metastore: c.Metastore, Objects: store}
 	for index, expected := range []verify.Kind{verify.KindMissing, verify.KindUnderReplicated} {
