@@ -12,10 +12,11 @@ import (
 
 const (
 	minReadWindowPerCPUSlot, maxReadWindowFactor = 3 << 20, 64
-	// The window has room for a queueing delay of readDelayFraction of the lowest latency, and at least minReadDelay. That room also
-	// makes it grow while the link is not full.
+	// The window has room for a queueing delay of readDelayFraction of the lowest latency, and at least minReadDelay.
 	readDelayFraction, minReadDelay = 1. / 3, 10 * time.Millisecond
-	readPermitTimeout               = time.Second
+	// readWindowProbeFactor multiplies the window for one round after one that has raised it, and filled it without reaching that delay.
+	readWindowProbeFactor = 1.5
+	readPermitTimeout     = time.Second
 	// readOverheadBytes is what a request occupies of the window besides its bytes.
 	readOverheadBytes = 128 << 10
 	// StreamBytesPerSecond is the typical throughput of one read from an object store.
@@ -23,7 +24,8 @@ const (
 
 	// A round has at least minRoundReadCount reads, since the latency of one varies fourfold. It also lasts twice their mean latency.
 	minRoundDuration, minRoundReadCount = 200 * time.Millisecond, 64
-	// The best round of a period counts until the next period ends. The last drainRoundCount rounds of each have half the window.
+	// The best round of a period counts until the next period ends. Only rounds that fill the window advance a period, so the next scan
+	// starts with the last one's size. The last drainRoundCount of them have half the size.
 	roundsPerPeriod, drainRoundCount = 25, 2
 )
 
@@ -46,6 +48,8 @@ type readWindow struct {
 type readRound struct {
 	start     time.Time
 	readCount int
+	// isFull is set if a read has waited for the window.
+	isFull bool
 	// costTimesTransfer sums the product of each read's cost and the time of its bytes at StreamBytesPerSecond. latency omits that time.
 	cost, costTimesTransfer, latency float64
 }
@@ -69,7 +73,7 @@ func (w *readWindow) observeRead(byteCount int64, elapsed time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	round, cost, transfer := &w.round, w.limiter.GetHeldCost(float64(byteCount+readOverheadBytes)), min(float64(byteCount)/StreamBytesPerSecond, elapsed.Seconds())
-	round.readCount++
+	round.readCount, round.isFull = round.readCount+1, round.isFull || w.limiter.GetState().WaitingCount > 0
 	round.cost, round.costTimesTransfer, round.latency = round.cost+cost, round.costTimesTransfer+cost*transfer, round.latency+elapsed.Seconds()-transfer
 	if round.readCount >= minRoundReadCount && time.Since(round.start).Seconds() >= max(minRoundDuration.Seconds(), 2*round.getMeanLatency()) {
 		w.limiter.SetLimit(w.endRoundLocked())
@@ -78,18 +82,23 @@ func (w *readWindow) observeRead(byteCount int64, elapsed time.Duration) {
 
 // endRoundLocked returns the size of the window in the next round.
 func (w *readWindow) endRoundLocked() float64 {
-	round, period := &w.round, &w.currentPeriod
+	round, period := w.round, &w.currentPeriod
 	period.minLatency = min(period.minLatency, round.getMeanLatency())
 	latency := min(period.minLatency, w.previousPeriod.minLatency)
 	latency += max(latency*readDelayFraction, minReadDelay.Seconds())
+	previousSize := max(period.maxSize, w.previousPeriod.maxSize)
 	period.maxSize = max(period.maxSize, (round.cost*latency+round.costTimesTransfer)/time.Since(round.start).Seconds())
 	size := max(period.maxSize, w.previousPeriod.maxSize)
-	w.round, w.roundIndex = readRound{start: time.Now()}, (w.roundIndex+1)%roundsPerPeriod
-	switch {
+	if w.round = (readRound{start: time.Now()}); !round.isFull {
+		return size
+	}
+	switch w.roundIndex = (w.roundIndex + 1) % roundsPerPeriod; {
 	case w.roundIndex == 0:
 		w.previousPeriod, w.currentPeriod = w.currentPeriod, readPeriod{minLatency: math.Inf(1)}
 	case w.roundIndex >= roundsPerPeriod-drainRoundCount:
 		return size / 2
+	case round.getMeanLatency() < latency && size > previousSize:
+		return size * readWindowProbeFactor
 	}
 	return size
 }
