@@ -50,10 +50,13 @@ func CountCodes(temporary *Arena, codes []uint32, codeLimit int) (usedCodes, cou
 	}
 	for len(codes) > 0 {
 		length, isRun := MeasurePart(codes)
-		if isRun {
+		switch {
+		case isRun:
 			counts[codes[0]] += uint32(length)
-		} else {
-			countMixedCodes(counts, lanes, codes[:length])
+		case lanes != nil:
+			countInLanes(lanes, codes[:length])
+		default:
+			countLastCodeApart(counts, codes[:length])
 		}
 		codes = codes[length:]
 	}
@@ -68,16 +71,29 @@ func CountCodes(temporary *Arena, codes []uint32, codeLimit int) (usedCodes, cou
 	return usedCodes[:usedCount], counts[:usedCount]
 }
 
-// countMixedCodes adds each of codes to counts or, unless lanes is nil, to one of its four counters there.
-func countMixedCodes(counts, lanes, codes []uint32) {
-	for ; lanes != nil && len(codes) >= 4; codes = codes[4:] {
+// countInLanes adds each of codes to one of its four counters in lanes.
+func countInLanes(lanes, codes []uint32) {
+	for ; len(codes) >= 4; codes = codes[4:] {
 		lanes[4*codes[0]]++
 		lanes[4*codes[1]+1]++
 		lanes[4*codes[2]+2]++
 		lanes[4*codes[3]+3]++
 	}
 	for _, code := range codes {
-		counts[code]++
+		lanes[4*code]++
+	}
+}
+
+// countLastCodeApart adds each of codes to counts. The last code stands for NULL if any does, and then often has most rows.
+func countLastCodeApart(counts, codes []uint32) {
+	var indexes [256]uint32
+	for lastCode := len(counts) - 1; len(codes) > 0; codes = codes[min(len(indexes), len(codes)):] {
+		block := codes[:min(len(indexes), len(codes))]
+		otherCount := simd.ListIndexesBelow(indexes[:], block, uint32(lastCode))
+		for _, index := range indexes[:otherCount] {
+			counts[block[index]]++
+		}
+		counts[lastCode] += uint32(len(block) - otherCount)
 	}
 }
 
