@@ -14,8 +14,8 @@ import (
 
 const (
 	// maxGapBytes is the largest gap between two ranges that one read covers. Transferring it costs about
-	// as much CPU as another request.
-	maxGapBytes = 256 << 10
+	// as much CPU as another request. maxQueuedGapBytes replaces it while reads queue.
+	maxGapBytes, maxQueuedGapBytes = 256 << 10, readOverheadBytes
 	// maxCoalescedBytes ends a read that covers several ranges, since parallel reads transfer faster than one.
 	maxCoalescedBytes = 4 << 20
 	// A token filter of up to maxWholeFilterBytes is read whole, so that a lookup of another token needs no read.
@@ -148,7 +148,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 	for index := requestedCount; index < len(ranges); index++ {
 		missingIndexes, results = append(missingIndexes, index), append(results, nil)
 	}
-	reads := coalesceRanges(ranges, missingIndexes)
+	reads := coalesceRanges(ranges, missingIndexes, s.query.chooseMaxGap())
 	err := s.thread.block(func() error {
 		group := s.query.newLazyGroup(len(reads), len(reads))
 		return group.runItems(ctx, func(ctx context.Context, index int) error {
@@ -199,14 +199,24 @@ func (s *source) findCachedBytes(location segment.Range) ([]byte, bool) {
 	return nil, false
 }
 
+// chooseMaxGap returns the largest gap that a read of the query should cover now. Requests are billed and bytes are not, so it is
+// smaller only while the reads of a long query queue for another reason than the store's request rate (journal/scan-speed.md).
+func (q *Query) chooseMaxGap() int64 {
+	flow := q.getJobs().storeFlow
+	if flow.IsBulk && (q.worker.readWindow.limiter.GetState().WaitingCount > 0 || q.state.reads.long.CountWaiters() > 0) && !q.worker.store.IsFlowThrottled(flow) {
+		return maxQueuedGapBytes
+	}
+	return maxGapBytes
+}
+
 // coalescedRead is one read that covers the ranges with the given indexes.
 type coalescedRead struct {
 	location segment.Range
 	indexes  []int
 }
 
-// coalesceRanges groups ranges[i] for each i in indexes into reads. It sorts indexes.
-func coalesceRanges(ranges []segment.Range, indexes []int) []coalescedRead {
+// coalesceRanges groups ranges[i] for each i in indexes into reads, across gaps of up to maxGap bytes. It sorts indexes.
+func coalesceRanges(ranges []segment.Range, indexes []int, maxGap int64) []coalescedRead {
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(ranges[a].Offset, ranges[b].Offset) })
 	var reads []coalescedRead
 	for _, i := range indexes {
@@ -214,7 +224,7 @@ func coalesceRanges(ranges []segment.Range, indexes []int) []coalescedRead {
 		if len(reads) > 0 {
 			last := &reads[len(reads)-1]
 			size := max(last.location.End(), next.End()) - last.location.Offset
-			if next.Offset <= last.location.End()+maxGapBytes && size <= max(maxCoalescedBytes, last.location.Size) {
+			if next.Offset <= last.location.End()+maxGap && size <= max(maxCoalescedBytes, last.location.Size) {
 				last.location.Size, last.indexes = size, append(last.indexes, i)
 				continue
 			}

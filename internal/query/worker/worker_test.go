@@ -57,5 +57,5 @@ func TestCoalesceRanges(t *testing.T) {
 		{location: segment.Range{Offset: 0, Size: 150 + maxGapBytes}, indexes: []int{1, 4, 2}},
 		{location: ranges[0], indexes: []int{0}},
 		{location: ranges[3], indexes: []int{3}},
-	}, coalesceRanges(ranges, []int{0, 1, 2, 3, 4}))
+	}, coalesceRanges(ranges, []int{0, 1, 2, 3, 4}, maxGapBytes))
 }
