@@ -30,7 +30,7 @@ func (w *Worker) GetBufferCacheSize() int64 { return w.ranges.Size() + w.blocks.
 // GetBlock implements segment.BlockCache. Dashboards bypass the cache: they keep slices, so they read a block once.
 func (s *source) GetBlock(offset int64, size int) (data []byte, isAdmitted bool) {
 	query, blocks, owner := s.query, s.query.worker.blocks, &s.query.tenant
-	if s.bypassesCaches || s.isSliced || query.isRefresh.Load() || !blocks.Accepts(int64(size)) {
+	if s.bypassesCaches || query.isSliced.Load() || query.isRefresh.Load() || !blocks.Accepts(int64(size)) {
 		return nil, false
 	}
 	key := blockKey{file: s.file.ID(), offset: offset}

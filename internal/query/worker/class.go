@@ -52,7 +52,7 @@ func (q *Query) getJobs() classJobs {
 	switch {
 	case q.isInteractive():
 		return q.interactiveJobs
-	case q.rank.isLong.Load():
+	case q.rank.isLong.Load(), q.isFill(): // Each step of a fill would otherwise start with all read slots of the short queries.
 		return q.elasticJobs
 	}
 	return q.shortJobs

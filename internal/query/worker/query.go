@@ -38,8 +38,8 @@ type Query struct {
 	rank   *queryRank
 	memory queryMemory
 	plans  sharedPlans
-	// isRefresh is set once the query is known to be a refresh.
-	isRefresh atomic.Bool
+	// isRefresh is set once the query is known to be a refresh, and isSliced once it is known to update slices.
+	isRefresh, isSliced atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
 	// startedRowGroups holds the fileTurn of each large file in progress.
@@ -62,9 +62,11 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			queries:   map[string]*Query{},
 			memory:    tenantMemory{queries: map[*queryMemory]struct{}{}},
 			refreshes: newScanResources(maxTenantScans),
+			fills:     newScanResources(w.config.countTenantScans()),
 			others:    newScanResources(w.config.countTenantScans()),
 			reads:     newTenantReadSlots(),
 		}
+		state.fills.activeReads = state.others.activeReads // A new dashboard's first panel can be an ordinary scan.
 		w.tenants[owner.Ref()] = state
 	}
 	query := state.queries[id]
@@ -112,9 +114,14 @@ func (q *Query) SetPriority(dueTime int64, isRefresh bool) {
 	q.rank.setDueTime(dueTime, q.isRefresh.Load())
 }
 
+func (q *Query) isFill() bool { return q.isSliced.Load() && !q.isRefresh.Load() }
+
 func (q *Query) getScanResources() *scanResources {
-	if q.isRefresh.Load() {
+	switch {
+	case q.isRefresh.Load():
 		return q.state.refreshes
+	case q.isFill():
+		return q.state.fills
 	}
 	return q.state.others
 }

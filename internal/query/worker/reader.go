@@ -28,8 +28,6 @@ type fileReader struct {
 	// location, if set, selects one copy.
 	location       string
 	bypassesCaches bool
-	// isSliced reports that the scan updates the slices of a repeated query.
-	isSliced       bool
 	bytesPerWorker int64
 	// footer is set before any other range is read.
 	footer *segment.Footer
@@ -44,7 +42,7 @@ type fileReader struct {
 
 func (r *fileReader) isSmall() bool { return r.file.Size <= maxSmallFileBytes }
 
-func (r *fileReader) isFill() bool { return r.isSliced && !r.query.isRefresh.Load() }
+func (r *fileReader) isFill() bool { return r.query.isFill() }
 
 // activeReads holds one tenant's reads in progress. The panels of a dashboard start together and need
 // the same new files, so they share one read of each.
@@ -67,7 +65,7 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) (da
 		data, err = r.read(ctx, location)
 		return data, true, err
 	}
-	active, key := &r.query.getScanResources().activeReads, rangeKey{r.file.ID(), location}
+	active, key := r.query.getScanResources().activeReads, rangeKey{r.file.ID(), location}
 	active.mutex.Lock()
 	if other := active.reads[key]; other != nil {
 		other.isJoined = true

@@ -34,7 +34,6 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (queryresult.Partial, queryresult.Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
-		reader.isSliced = len(p.Grid) > 0
 		scan := fileScan{reader: reader, plan: p, deletions: deletions, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		partial, stats, err := scan.run(ctx)
 		if err == nil && task.IsProbe {

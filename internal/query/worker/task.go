@@ -175,6 +175,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	}
 	defer func() { q.memory.Release(reservedBytes) }()
 	q.rank.setMemberCount(len(p.ListMembers()))
+	q.isSliced.Store(len(p.Grid) > 0)
 	if task.LowMemory {
 		q.memory.isSequential.Store(true)
 	}

@@ -94,23 +94,23 @@ type rangeKey struct {
 
 // tenantState exists while a tenant has a query on this worker.
 type tenantState struct {
-	queries           map[string]*Query
-	reads             tenantReadSlots
-	memory            tenantMemory
-	refreshes, others *scanResources
-	scanPermitCount   atomic.Int64
+	queries                  map[string]*Query
+	reads                    tenantReadSlots
+	memory                   tenantMemory
+	refreshes, fills, others *scanResources
+	scanPermitCount          atomic.Int64
 }
 
-// scanResources holds what a query keeps while it waits for a CPU slot. A tenant's refreshes have their own, so that they
-// never wait for its fills and other scans.
+// scanResources holds what a query keeps while it waits for a CPU slot. A tenant's refreshes and fills have their own, so that
+// no other query waits for a fill, which holds them while it waits for its turn among all tenants, and no refresh waits for a scan.
 type scanResources struct {
 	files, scans *fairqueue.Scheduler
-	activeReads  activeReads
+	activeReads  *activeReads
 }
 
 func newScanResources(scanSlotCount int) *scanResources {
 	return &scanResources{
-		files: fairqueue.NewScheduler(maxTenantFiles), scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}},
+		files: fairqueue.NewScheduler(maxTenantFiles), scans: fairqueue.NewScheduler(scanSlotCount), activeReads: &activeReads{reads: map[rangeKey]*activeRead{}},
 	}
 }
 
