@@ -2,12 +2,16 @@ package timeslice_test
 
 import (
 	"errors"
+	"math"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/query/coordinator/timeslice"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 func TestUnalignedRefreshScansOnlyNewRows(t *testing.T) {
@@ -49,6 +53,54 @@ func TestKeptRowsEqualUncachedAnswersWhileTheTableChanges(t *testing.T) {
 				c.checkQuery(layout.newRequest(pick(c.testTable, 0, 0, 0, 0, 3*time.Second, 15*time.Second)))
 			}
 			time.Sleep(pick[time.Duration](c.testTable, 0, 1, 10, 10, 10)*time.Second + time.Duration(c.random.IntN(1e9)))
+		}
+	})
+}
+
+// Each file has a few rows of each cell, so their pieces are joined. Each start is the time of an event, or a nanosecond later.
+func TestKeptRowsKeepTheirTimesAndValues(t *testing.T) {
+	timeslice.ScaleKeptRows(t, 500)
+	values := []any{nil, true, int64(-7), int64(math.MaxInt64), 2.5, -1e300, "", "text", "7"}
+	for _, unit := range []time.Duration{time.Nanosecond, time.Microsecond, time.Millisecond, time.Second} {
+		runWithTable(t, 1, defaultConfig, func(x *testTable) {
+			var times []int64
+			for file := range 12 {
+				events := make([]batch.Event, 100)
+				for index := range events {
+					fields := map[string]any{}
+					// Some files have one kind of value.
+					if value := values[(file+x.random.IntN(1+file%3*4))%len(values)]; value != nil {
+						fields["mixed"] = value
+					}
+					events[index] = batch.Event{Time: time.Now().Add(-time.Hour + time.Duration(x.random.Int64N(int64(20*time.Minute)))).Truncate(unit).UnixNano(), Fields: fields}
+					times = append(times, events[index].Time)
+				}
+				x.storage.Commit(x.t, logs, events)
+			}
+			slices.Sort(times)
+			for step := range 40 {
+				request := newRequest("SELECT mixed, count(*), min(_time), max(_time) FROM logs GROUP BY 1 ORDER BY 3, 4, 2, 1", 0)
+				*request.Query.Start = times[15*step] + int64(1-step%2)
+				if scannedCount := x.countScannedRows(request); step > 2 {
+					require.Zero(x.t, scannedCount, "step %d with a unit of %v", step, unit)
+				}
+				time.Sleep(15 * time.Second)
+			}
+		})
+	}
+}
+
+func TestWorkerWithoutAUsableSpillDirectoryScansTheStart(t *testing.T) {
+	config := defaultConfig
+	config.SpillDirectory = filepath.Join(t.TempDir(), "missing")
+	runWithTable(t, 1, config, func(x *testTable) {
+		x.commitEvents(5000, 55*time.Minute, time.Hour)
+		x.commitHistory(50*time.Minute, 5, 100)
+		for step := range 12 {
+			time.Sleep(10*time.Second + time.Millisecond)
+			if scannedCount := x.countScannedRows(panel{sql: panelStatements[2], window: time.Hour, bucket: 1}.newRequest(0)); step > 1 {
+				require.Equal(x.t, 5000, scannedCount, "step %d", step)
+			}
 		}
 	})
 }
