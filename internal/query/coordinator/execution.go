@@ -121,7 +121,7 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		}
 	}
 	rowCount := e.estimateRowCount(listing.Files)
-	e.dueTime = worker.ComputeDueTime(rowCount)
+	e.dueTime = e.computeDueTime(listing.Files)
 	// The listing answers most of such a count, which is faster than its slices would be.
 	isRefresh := e.countsListedRows(listing.Files) && seed.Bypass()
 	if e.query.SetPriority(e.dueTime, isRefresh); !isRefresh {
@@ -235,6 +235,15 @@ func (e *execution) estimateRowCount(files []catalogclient.File) int64 {
 		return 0
 	}
 	return sumRowCounts(files)
+}
+
+// computeDueTime counts only the rows that pruning is likely to leave. A query of a few seconds or of one identifier can list the largest
+// files of its table, and would wait behind every scan of fewer rows.
+func (e *execution) computeDueTime(files []catalogclient.File) int64 {
+	if e.estimateRowCount(files) == 0 || scan.NamesIdentifier(e.plan) {
+		return worker.ComputeDueTime(0)
+	}
+	return worker.ComputeDueTime(timeslice.EstimateRowCount(files, e.plan.TimeRange))
 }
 
 // selectShard sets e.shard for a query over byteCount bytes of files, with this node first, and returns the names of its healthy workers.

@@ -29,6 +29,11 @@ type Job struct {
 	cause scanCause
 }
 
+// EstimateRowCount returns the rows that files have within bounds if each is uniform over its times.
+func EstimateRowCount(files []catalogclient.File, bounds plan.TimeRange) int64 {
+	return int64(estimateRowCount(files, bounds))
+}
+
 // StepProposal is the step that a fill would take alone.
 type StepProposal struct {
 	// Bounds is the range of the fill up to the present. The step would cover its gaps from Start on, which is math.MinInt64 for all.
