@@ -52,6 +52,8 @@ type execution struct {
 	isFill bool
 	// isLong is set for a fill, or another scan of at least minLongScanBytes, that cannot stop early. It uses slow workers too.
 	isLong bool
+	// exceedsReadBurst is set if the files that the schedule may read whole are larger than one burst of the tenant's read rate.
+	exceedsReadBurst bool
 	// shard lists the tenant's workers, of which the first healthyCount get tasks. Worker indexes refer to it.
 	shard        []routing.Node
 	healthyCount int
@@ -272,6 +274,7 @@ func (e *execution) createSchedule(files []catalogclient.File, isRefresh bool) *
 	// An aggregation of few files would only wait longer for those that a probe defers.
 	usesProbes := scan.IsLookup(e.plan) || len(files) > maxProbedFiles && scan.NamesIdentifier(e.plan)
 	e.isLong = !usesProbes && e.plan.TimeOrder == plan.Unordered && (e.isFill || !isRefresh && sumSizes(files) >= minLongScanBytes)
+	e.exceedsReadBurst = !usesProbes && float64(sumSizes(files)) > float64(e.request.Tenant.Limits.QueryReadBytesPerSecond)*readBurst.Seconds()
 	workerNames := e.selectShard(sumSizes(files))
 	created := newSchedule(files, e.plan.TimeOrder, workerNames, maxTasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 	created.placedFiles = e.coordinator.placements.placeFiles(&e.request.Tenant, files, workerNames)

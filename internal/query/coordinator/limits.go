@@ -20,6 +20,8 @@ const (
 	maxQueueTime = 30 * time.Second
 	// readBurst is the capacity of the read token bucket, in time at the tenant's rate.
 	readBurst = time.Second
+	// maxReadDebt keeps one large file from blocking a tenant for hours.
+	maxReadDebt = 5 * time.Minute
 	// bytesPerWorker is the size of a query's files for which the tenant's shard has one worker.
 	bytesPerWorker = 1 << 30
 	// usageRetention is how long a tenant's shard keeps its size after the query that needed it, so that
@@ -72,37 +74,50 @@ type tenantState struct {
 	snapshotWaits         querySlots
 
 	mutex sync.Mutex // guards the fields below
-	// readsPaidAt is the time at which the bytes read so far are paid for at readRate, in bytes per second.
-	readRate        int64
-	readsPaidAt     time.Time
-	shardSize       int
-	shardSizeExpiry time.Time
+	// reads has all bytes, and smallReads those of queries that can read at most one burst.
+	reads, smallReads readBucket
+	shardSize         int
+	shardSizeExpiry   time.Time
 }
 
 func (s *tenantState) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.querySlots.isIdle() && time.Now().After(s.readsPaidAt)
+	return s.querySlots.isIdle() && time.Now().After(s.reads.paidAt)
 }
 
 // chargeReads charges byteCount bytes that were read, and returns the time until the tenant is within its rate again.
-// The charge follows the read because pruning makes the number of bytes unknown before it.
-func (s *tenantState) chargeReads(byteCount, bytesPerSecond int64) time.Duration {
-	// maxDebt keeps one large file from blocking a tenant for hours.
-	const maxDebt = 5 * time.Minute
+// The charge follows the read because pruning makes the number of bytes unknown before it. So scans keep their tenant in debt
+// for seconds. Small queries do not wait for that while they stay within half of the rate, and the scans pay for them.
+func (s *tenantState) chargeReads(byteCount, bytesPerSecond int64, isSmall bool) time.Duration {
 	if failpoint.IsSet("disable/admission") {
 		return 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	debt := s.reads.charge(byteCount, bytesPerSecond, maxReadDebt)
+	if isSmall {
+		return s.smallReads.charge(byteCount, (bytesPerSecond+1)/2, debt)
+	}
+	return debt
+}
+
+// readBucket is a token bucket. paidAt is the time at which the bytes so far are paid for at rate, in bytes per second.
+type readBucket struct {
+	rate   int64
+	paidAt time.Time
+}
+
+// charge returns the time until byteCount is paid for too. It forgives what exceeds maxDebt.
+func (b *readBucket) charge(byteCount, bytesPerSecond int64, maxDebt time.Duration) time.Duration {
 	now := time.Now()
-	debtSeconds := max(s.readsPaidAt.Sub(now), -readBurst).Seconds()
+	debtSeconds := max(b.paidAt.Sub(now), -readBurst).Seconds()
 	if debtSeconds > 0 {
-		debtSeconds *= min(float64(s.readRate)/float64(bytesPerSecond), 1) // A raised limit pays the debt sooner.
+		debtSeconds *= min(float64(b.rate)/float64(bytesPerSecond), 1) // A raised limit pays the debt sooner.
 	}
 	debtSeconds += float64(byteCount) / float64(bytesPerSecond)
 	debt := time.Duration(min(debtSeconds, maxDebt.Seconds()) * float64(time.Second))
-	s.readsPaidAt, s.readRate = now.Add(debt), bytesPerSecond
+	b.paidAt, b.rate = now.Add(debt), bytesPerSecond
 	return debt
 }
 

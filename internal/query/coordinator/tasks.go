@@ -217,7 +217,7 @@ func (e *execution) callWorker(ctx context.Context, workerIndex int, outcome *ta
 
 // chargeReads charges byteCount to the tenant's read rate, and waits while the tenant is over it.
 func (e *execution) chargeReads(ctx context.Context, byteCount int64) error {
-	debt := e.tenant.chargeReads(byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	debt := e.tenant.chargeReads(byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond, !e.exceedsReadBurst)
 	if debt <= 0 {
 		return nil
 	}
