@@ -54,6 +54,7 @@ const ReadOnceCacheControl = "no-store"
 type s3Backend struct {
 	*headerRecorder
 	client        *s3.Client
+	getter        rangeGetter
 	bucket        *string
 	cacheControl  *string
 	encryption    types.ServerSideEncryption
@@ -107,7 +108,7 @@ func newS3Backend(config S3Config) *s3Backend {
 		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1,
 	})
-	backend := &s3Backend{headerRecorder: recorder, client: client, bucket: aws.String(config.Bucket)}
+	backend := &s3Backend{headerRecorder: recorder, client: client, getter: newRangeGetter(config, recorder), bucket: aws.String(config.Bucket)}
 	if config.IsReadOnce {
 		backend.cacheControl = aws.String(ReadOnceCacheControl)
 	}
@@ -165,7 +166,7 @@ func (b *s3Backend) putWithDigest(ctx context.Context, name string, body io.Read
 
 func (b *s3Backend) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &name, Range: &byteRange, ResponseCacheControl: b.cacheControl})
+	output, err := b.getObject(ctx, name, byteRange)
 	if err != nil {
 		return nil, classifyError(err)
 	}
