@@ -93,7 +93,11 @@ func (h *histogramAccumulator) listBins(group uint32) []sampleItem {
 	if window.counts == nil {
 		return items
 	}
-	h.buffer = vector.ExtendSlice(h.Runtime, h.buffer, len(items)+windowSize)
+	usedCount := 0
+	for _, count := range window.counts {
+		usedCount += int(vector.ToByte(count > 0))
+	}
+	h.buffer = vector.ExtendSlice(h.Runtime, h.buffer, len(items)+usedCount+1)
 	length := copy(h.buffer, items)
 	for slot, count := range window.counts {
 		h.buffer[length] = newSampleItem(value.Int, window.firstBin+2*int64(slot), int64(count))
@@ -181,11 +185,22 @@ const (
 	sketchSize = 1 << 14
 )
 
-// cardinality is either a sorted set of hashes or a dense sketch. Which one depends only on the
+// cardinality is either a set of hashes or a dense sketch. Which one depends only on the
 // set of values, unlike in the library's sparse mode, so the estimate does not depend on the order of files.
 type cardinality struct {
-	hashes []uint64
-	sketch *hyperloglog.Sketch
+	// hashes is a table with linear probing, whose length is a power of two. It has hashCount slots that are not zero.
+	hashes    []uint64
+	hashCount int
+	sketch    *hyperloglog.Sketch
+}
+
+// findSlot returns the element of hashes that has hash, or else the empty one for it. REQUIRES: hashes has an empty element.
+func findSlot(hashes []uint64, hash uint64) *uint64 {
+	index := int(hashNumber(int64(hash))) & (len(hashes) - 1)
+	for hashes[index] != hash && hashes[index] != 0 {
+		index = (index + 1) & (len(hashes) - 1)
+	}
+	return &hashes[index]
 }
 
 type hyperLogLogAccumulator struct {
@@ -204,15 +219,31 @@ func (a *hyperLogLogAccumulator) truncate(groupCount int) {
 	a.states = vector.TruncateSlice(a.states, groupCount)
 }
 
+// insertHash REQUIRES: hash is not zero.
 func (a *hyperLogLogAccumulator) insertHash(state *cardinality, hash uint64) {
 	if state.sketch != nil {
 		state.sketch.InsertHash(hash)
-	} else if index, found := slices.BinarySearch(state.hashes, hash); !found {
-		a.Meter.Charge(100)
-		state.hashes = vector.AppendCharged(a.Runtime, state.hashes, 0)
-		copy(state.hashes[index+1:], state.hashes[index:])
-		if state.hashes[index] = hash; len(state.hashes) > maxExactHashCount {
+		return
+	}
+	if state.hashCount >= len(state.hashes)/4*3 {
+		a.growSet(state)
+	}
+	if slot := findSlot(state.hashes, hash); *slot == 0 {
+		if *slot, state.hashCount = hash, state.hashCount+1; state.hashCount > maxExactHashCount {
 			a.convertToSketch(state)
+		}
+	}
+}
+
+func (a *hyperLogLogAccumulator) growSet(state *cardinality) {
+	const minSlotCount = 8
+	previous := state.hashes
+	state.hashes = vector.ExtendSlice(a.Runtime, []uint64(nil), max(2*len(previous), minSlotCount))
+	a.Memory.Charge(-8 * cap(previous))
+	a.Meter.Charge(10 * len(previous))
+	for _, hash := range previous {
+		if hash != 0 {
+			*findSlot(state.hashes, hash) = hash
 		}
 	}
 }
@@ -221,9 +252,11 @@ func (a *hyperLogLogAccumulator) convertToSketch(state *cardinality) {
 	a.Memory.Charge(sketchSize - 8*cap(state.hashes))
 	state.sketch = hyperloglog.NewNoSparse()
 	for _, hash := range state.hashes {
-		state.sketch.InsertHash(hash)
+		if hash != 0 {
+			state.sketch.InsertHash(hash)
+		}
 	}
-	state.hashes = nil
+	state.hashes, state.hashCount = nil, 0
 }
 
 func (a *hyperLogLogAccumulator) addRows(temporary *vector.Arena, groups []uint32, arguments []*vector.Vector) {
@@ -248,9 +281,11 @@ func (a *hyperLogLogAccumulator) encode(out *codec.Encoder, groups []uint32) {
 			vector.AbortOnError(err)
 		}
 		out.WriteBytes(registers)
-		out.WriteCount(len(state.hashes))
+		out.WriteCount(state.hashCount)
 		for _, hash := range state.hashes {
-			out.WriteWord(hash)
+			if hash != 0 {
+				out.WriteWord(hash)
+			}
 		}
 	}
 }
@@ -272,7 +307,9 @@ func (a *hyperLogLogAccumulator) merge(in *codec.Decoder, groups []uint32) {
 			a.Meter.Charge(2 * sketchSize)
 		}
 		for range in.ReadCount() {
-			a.insertHash(state, in.ReadWord())
+			hash := in.ReadWord()
+			in.Require(hash != 0)
+			a.insertHash(state, hash)
 			a.Meter.Charge(20)
 		}
 	}
@@ -283,5 +320,5 @@ func (a *hyperLogLogAccumulator) getResult(_ *vector.Arena, _ plan.Aggregate, gr
 		a.Meter.Charge(10 * sketchSize)
 		return value.NewInt(int64(sketch.Estimate()))
 	}
-	return value.NewInt(int64(len(a.states[group].hashes)))
+	return value.NewInt(int64(a.states[group].hashCount))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
 // EvaluatePresence implements [vector.EncodedInput].
@@ -37,7 +38,7 @@ func isAlwaysPresent(chunks []segment.Chunk) bool {
 func (g *RowGroup) decodePresence(chunks []segment.Chunk, selection []uint32) *vector.Vector {
 	const nullCode = 1
 	rowCount := g.getMetadata().RowCount
-	codes, buffer := vector.Fill(g.StepArena.NewCodes(rowCount), nullCode), g.StepArena.NewCodes(rowCount)
+	codes, buffer := vector.Fill(g.StepArena.NewCodes(rowCount), nullCode), g.StepArena.NewCodes(rowCount+parquet.LevelSlack)
 	for index := range chunks {
 		rows, err := g.Decoder.AppendPresentRows(buffer[:0], &chunks[index], g.getChunkBytes(&chunks[index]))
 		vector.AbortOnError(err)

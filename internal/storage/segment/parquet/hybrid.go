@@ -220,6 +220,9 @@ func appendBitmapLiteral(destination, bitmap []byte) []byte {
 	return append(binary.AppendUvarint(destination, uint64(len(bitmap))<<1|1), bitmap...)
 }
 
+// LevelSlack is the capacity that [DecodeLevels] needs beyond one element for each position.
+const LevelSlack = 8
+
 // DecodeLevels is the inverse of [LevelEncoder.AppendLevels]: it appends to ones.
 func DecodeLevels(ones []uint32, source []byte, first uint32, count int) ([]uint32, error) {
 	if len(source) < 4 {
@@ -310,7 +313,7 @@ func countOnes(bitmap []byte) (count int) {
 // appendSetBits appends first plus the index of each set bit among the first count bits.
 func appendSetBits(ones []uint32, bitmap []byte, first uint32, count int) []uint32 {
 	length, limit := len(ones), first+uint32(count)
-	ones = Resize(ones, length+count+8)
+	ones = Resize(ones, length+count+LevelSlack)
 	length += simd.ListSetBits(ones[length:], bitmap[:(count+7)/8], first)
 	for length > 0 && ones[length-1] >= limit {
 		length--
