@@ -56,7 +56,7 @@ func pick[T any](x *testTable, choices ...T) T { return choices[x.random.IntN(le
 
 func drawPanel(x *testTable, sql string) panel {
 	return panel{
-		sql: sql, window: pick(x, 0, 90*time.Second, 15*time.Minute, time.Hour, 6*time.Hour, 7*24*time.Hour), isOpen: x.random.IntN(2) == 0,
+		sql: sql, window: pick(x, 0, 40*time.Second, 90*time.Second, 15*time.Minute, time.Hour, 6*time.Hour, 7*24*time.Hour), isOpen: x.random.IntN(2) == 0,
 		bucket: pick(x, 1, 1, 10*time.Second, time.Minute, time.Hour), lag: pick(x, 0, 0, 0, 30*time.Second, 10*time.Minute), rangeStyle: x.random.IntN(3),
 	}
 }

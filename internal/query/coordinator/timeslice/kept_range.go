@@ -55,19 +55,23 @@ func (u *update) restrictSet() {
 	u.set.restrictRange(u.bounds)
 }
 
-// findRangeAtGap returns the times whose rows may be kept, if the window is likely to slide and begins with a gap.
-func (u *update) findRangeAtGap() (allowed plan.TimeRange, exists bool) {
-	if u.isDivision || len(u.set.spans) > 0 && u.set.spans[0].Min == u.bounds.Min || u.startMove <= 0 && !isLikelyToSlide(u.bounds, time.Now()) {
-		return allowed, false
+// findAllowedRange returns the times whose rows a step may keep if it begins with a gap. They are empty unless the window is likely
+// to slide. They depend on the clock, so a step computes them once.
+func (u *update) findAllowedRange() plan.TimeRange {
+	if horizon := u.getKeptHorizon(); horizon > 0 && !u.isDivision && (u.startMove > 0 || isLikelyToSlide(u.bounds, time.Now())) {
+		return plan.TimeRange{Min: u.start, Max: u.start + horizon - 1}
 	}
-	horizon := u.getKeptHorizon()
-	return plan.TimeRange{Min: u.start, Max: u.start + horizon - 1}, horizon > 0
+	return plan.TimeRange{Min: 1}
+}
+
+func (u *update) hasGapToExtend(allowed plan.TimeRange) bool {
+	return allowed.Min <= allowed.Max && (len(u.set.spans) == 0 || u.set.spans[0].Min > u.bounds.Min)
 }
 
 // listNeededRanges returns the gaps of u.set, with those that keepRowsAtGap may add.
-func (u *update) listNeededRanges() []plan.TimeRange {
+func (u *update) listNeededRanges(allowed plan.TimeRange) []plan.TimeRange {
 	set := u.set
-	if allowed, exists := u.findRangeAtGap(); exists {
+	if u.hasGapToExtend(allowed) {
 		set = set.clone()
 		set.removeRange(allowed)
 	}
@@ -75,9 +79,8 @@ func (u *update) listNeededRanges() []plan.TimeRange {
 }
 
 // keepRowsAtGap extends a gap at the start and sets u.kept, so that the next refreshes do not scan the same row groups again.
-func (u *update) keepRowsAtGap(files []catalogclient.File) {
-	allowed, exists := u.findRangeAtGap()
-	if !exists {
+func (u *update) keepRowsAtGap(allowed plan.TimeRange, files []catalogclient.File) {
+	if !u.hasGapToExtend(allowed) {
 		return
 	}
 	gapDuration := clipToPast(u.set.listGaps(u.bounds)[0], time.Now())

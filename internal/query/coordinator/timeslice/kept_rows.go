@@ -3,6 +3,7 @@ package timeslice
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -160,7 +161,16 @@ func (u *update) readCutRows(ctx context.Context) (err error) {
 	if index < 0 {
 		return nil
 	}
-	leaf, covered := &u.set.leaves[index], u.set.spans[u.set.findSpan(u.start)]
+	leaf, covered := u.set.leaves[index], u.set.spans[u.set.findSpan(u.start)]
+	if leaf.sumRowBytes() == 0 {
+		return fmt.Errorf("%w: the start %d cuts a leaf without rows", codec.ErrMalformedPartial, u.start)
+	}
+	isSplit := covered.Width > covered.RowWidth && leaf.sumRowBytes() > maxUnsplitBytes
+	if isSplit {
+		// A cell has several leaves if its spans were joined.
+		first, end := findOverlapping(u.set.leaves, covered.GetCell(u.start))
+		leaf = concatenateSlices(u.set.leaves[first:end]...)
+	}
 	query := u.store.Worker.OpenQuery(u.Tenant, worker.NewQueryID(time.Now()))
 	defer query.Close()
 	size := 2 * leaf.sumRowBytes() // A split copies the rows.
@@ -168,7 +178,7 @@ func (u *update) readCutRows(ctx context.Context) (err error) {
 		return err
 	}
 	defer query.Budget().Release(size)
-	if u.cutRows, err = leaf.readRows(); err != nil || covered.Width <= covered.RowWidth || leaf.sumRowBytes() <= maxUnsplitBytes {
+	if u.cutRows, err = leaf.readRows(); err != nil || !isSplit {
 		return err
 	}
 	parts := &sliceSet{spans: []span{covered}}

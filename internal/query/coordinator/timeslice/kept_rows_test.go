@@ -1,6 +1,7 @@
 package timeslice_test
 
 import (
+	"context"
 	"errors"
 	"math"
 	"path/filepath"
@@ -88,6 +89,51 @@ func TestKeptRowsKeepTheirTimesAndValues(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The zoom starts with the narrow leaves of the shorter window, which it then widens.
+func TestWideningOfOtherLeavesLeavesTheKeptRows(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.commitEvents(3000, 0, 46*time.Minute)
+		x.commitEvents(2000, 46*time.Minute, 2*time.Hour)
+		x.fillWindow(panel{sql: panelStatements[0], window: 45 * time.Minute, bucket: 10 * time.Second}.newRequest(0))
+		for range 20 {
+			time.Sleep(10*time.Second + time.Millisecond)
+			x.checkQuery(panel{sql: panelStatements[0], window: 110 * time.Minute, bucket: 1}.newRequest(0))
+		}
+	})
+}
+
+// The horizon of a window without an end grows with the time, and reaches three moves of the start during the listing.
+func TestRowsAreKeptOnlyInRangesThatWereListed(t *testing.T) {
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		x.storage.AfterList = func(context.Context) error {
+			time.Sleep(100 * time.Millisecond)
+			return nil
+		}
+		x.commitHistory(2*time.Minute, 24, 5)
+		for next, step := time.Now().Add(time.Millisecond), 0; step < 8; step++ {
+			next = next.Add(30*time.Second + time.Millisecond)
+			time.Sleep(time.Until(next))
+			x.commitHistory(20*time.Second, 4, 5)
+			x.checkQuery(panel{sql: panelStatements[0], window: 2 * time.Minute, bucket: 1, isOpen: true}.newRequest(0))
+		}
+	})
+}
+
+// A small spill file ends the kept ranges inside cells, so a cell has a leaf from each of two divisions.
+func TestSplitOfACellKeepsAllItsLeaves(t *testing.T) {
+	timeslice.ScaleKeptRows(t, 50)
+	runWithTable(t, 1, defaultConfig, func(x *testTable) {
+		// Each file ends inside a cell of 30 s, and so does the range of its division.
+		for age := 20 * time.Minute; age > 0; age -= 10*time.Minute + 10*time.Second {
+			x.commitEvents(1000, max(age-10*time.Minute, 0), age)
+		}
+		for range 60 {
+			time.Sleep(10*time.Second + time.Millisecond)
+			x.checkQuery(panel{sql: panelStatements[0], window: 20 * time.Minute, bucket: 1}.newRequest(0))
+		}
+	})
 }
 
 func TestWorkerWithoutAUsableSpillDirectoryScansTheStart(t *testing.T) {

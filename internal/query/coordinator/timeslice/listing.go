@@ -19,13 +19,12 @@ const maxListingCount = 3
 
 // snapshotFiles holds files of one snapshot.
 type snapshotFiles struct {
-	// Listing has the live files that overlap the requested ranges.
+	// Listing has the live files that overlap ranges.
 	catalogclient.Listing
 	// commits holds the writers' files that are newer than a span, if hasCommits is set.
 	commits    []catalogclient.File
 	hasCommits bool
-	// end is that of the last range.
-	end int64
+	ranges     []plan.TimeRange
 }
 
 // getChangedFiles returns files that include each one with rows that the spans lack.
@@ -75,7 +74,7 @@ func (u *update) listFilesOnce(ctx context.Context, ranges []plan.TimeRange) (*s
 	if err != nil {
 		return nil, err
 	}
-	files, last := &snapshotFiles{Listing: *listings[0], end: math.MinInt64}, listings[len(listings)-1]
+	files, last := &snapshotFiles{Listing: *listings[0], ranges: ranges}, listings[len(listings)-1]
 	files.Snapshot, files.History, files.Files = cmp.Or(u.Snapshot, files.Snapshot), last.History, nil
 	switch {
 	case last.History.Epoch == 0, newest > last.Snapshot && last.IsStale:
@@ -86,7 +85,6 @@ func (u *update) listFilesOnce(ctx context.Context, ranges []plan.TimeRange) (*s
 		return nil, ErrSnapshotPassed
 	}
 	for index, bounds := range ranges {
-		files.end = bounds.Max
 		listed := slices.DeleteFunc(listings[index].Files, func(file catalogclient.File) bool { return file.OldestRevision > files.Snapshot })
 		// A compaction between two listings would leave some rows in two files. Its output is newer than the first listing.
 		if slices.ContainsFunc(listed, func(file catalogclient.File) bool {
@@ -124,10 +122,11 @@ func (u *update) extendPastEnd(gaps []plan.TimeRange) []plan.TimeRange {
 
 // findEmptyEnd returns sliceSet.emptyEnd for a window that ends at end.
 func (f *snapshotFiles) findEmptyEnd(end int64) span {
-	if len(f.Files) > 0 && getFileBounds(f.Files).Max > end || f.end <= end {
+	last := len(f.ranges) - 1
+	if last < 0 || f.ranges[last].Max <= end || getFileBounds(f.Files).Max > end {
 		return span{}
 	}
-	return span{plan.GridSpan{TimeRange: plan.TimeRange{Min: end + 1, Max: f.end}}, f.Snapshot}
+	return span{plan.GridSpan{TimeRange: plan.TimeRange{Min: end + 1, Max: f.ranges[last].Max}}, f.Snapshot}
 }
 
 // selectFiles returns the files that overlap grid and satisfy isSelected, which may be nil.

@@ -298,8 +298,11 @@ func (w *Window) runUpdate(ctx context.Context, request Request, queryDone <-cha
 	if isBypassed {
 		return nil, ErrUnavailable
 	}
+	isComplete := false
 	defer func() {
-		if s.metrics.recordUpdate(u.getKind(), err); u.isFill && getResultLabel(err) == "failed" {
+		if isComplete && errors.Is(err, ErrSnapshotPassed) {
+			s.metrics.recordUpdate(u.getKind(), nil) // It serves the next query.
+		} else if s.metrics.recordUpdate(u.getKind(), err); u.isFill && getResultLabel(err) == "failed" {
 			s.Logger.Info("fill of slices failed", "tenant", request.Tenant.ID, "code", apierror.From(err).Code, "is_scanned", errors.Is(err, ErrUnavailable))
 		}
 	}()
@@ -307,7 +310,7 @@ func (w *Window) runUpdate(ctx context.Context, request Request, queryDone <-cha
 	defer u.scanner.Close()
 	// After its first slice, a window deserves an early checkpoint even if its fill took one step.
 	wasSeed := len(u.set.leaves) <= 1 && u.set.cutoff == nil
-	for isComplete := false; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
+	for ; !isComplete; u.Snapshot = 0 { // A fill outlasts any one snapshot.
 		s.mutex.Lock()
 		select {
 		case <-queryDone:

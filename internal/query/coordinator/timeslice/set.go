@@ -36,15 +36,23 @@ func newSlice(source queryresult.Slice) slice {
 	return slice{Slice: source, mergedSize: source.Partial.ComputeSize()}
 }
 
-// concatenateSlices returns the merge of parts, which it does not modify, without their kept rows. REQUIRES: parts is not empty.
+// concatenateSlices returns the merge of parts, which it does not modify. REQUIRES: parts is not empty.
 func concatenateSlices(parts ...slice) slice {
 	result := parts[0]
-	result.Partial, result.Rows, result.RowBlocks = slices.Clip(result.Partial), nil, nil
+	result.Partial, result.Rows, result.RowBlocks = slices.Clip(result.Partial), slices.Clip(result.Rows), slices.Clip(result.RowBlocks)
 	for _, part := range parts[1:] {
 		result.Bounds, result.OldestRevision = result.Bounds.Extend(part.Bounds), min(result.OldestRevision, part.OldestRevision)
 		result.Partial, result.appendedCount = append(result.Partial, part.Partial...), result.appendedCount+1+part.appendedCount
+		result.Rows, result.RowBlocks = append(result.Rows, part.Rows...), append(result.RowBlocks, part.RowBlocks...)
 	}
 	return result
+}
+
+// newRollup is concatenateSlices without the kept rows.
+func newRollup(parts ...slice) slice {
+	rollup := concatenateSlices(parts...)
+	rollup.Rows, rollup.RowBlocks = nil, nil
+	return rollup
 }
 
 func (s *slice) needsMerge() bool {
@@ -221,17 +229,13 @@ func (s *sliceSet) invalidate(history catalogclient.TableHistory) bool {
 func (s *sliceSet) addSlice(source queryresult.Slice) {
 	added := newSlice(source)
 	first, end := findOverlapping(s.leaves, s.spans[s.findSpan(added.Bounds.Min)].GetCell(added.Bounds.Min))
-	parts := append(slices.Clone(s.leaves[first:end]), added)
-	leaf := concatenateSlices(parts...)
-	for _, part := range parts {
-		leaf.Rows, leaf.RowBlocks = append(leaf.Rows, part.Rows...), append(leaf.RowBlocks, part.RowBlocks...)
-	}
+	leaf := concatenateSlices(append(slices.Clone(s.leaves[first:end]), added)...)
 	firstRollup, rollupEnd := findOverlapping(s.rollups, leaf.Bounds)
 	if firstRollup == len(s.rollups) && firstRollup > 0 && first == end && s.rollups[firstRollup-1].Bounds.Max >= s.leaves[first-1].Bounds.Max {
 		firstRollup-- // The last rollup takes the new leaves that follow it.
 	}
 	if rollupEnd == firstRollup+1 && (first == end || s.rollups[firstRollup].Bounds.Contains(s.leaves[first].Bounds.Extend(s.leaves[end-1].Bounds))) {
-		s.rollups[firstRollup] = concatenateSlices(s.rollups[firstRollup], added)
+		s.rollups[firstRollup] = newRollup(s.rollups[firstRollup], added)
 	} else {
 		s.rollups = slices.Delete(s.rollups, firstRollup, rollupEnd)
 	}
@@ -250,7 +254,7 @@ func (s *sliceSet) addRollups(start int64) {
 	s.visitRuns(start, func(run []slice) {
 		for count := 1; len(run) > 0; count, run = 2*count, run[min(count, len(run)):] {
 			if group := run[:min(count, len(run))]; len(group) > 1 {
-				rollup := concatenateSlices(group...)
+				rollup := newRollup(group...)
 				rollup.appendedCount = maxAppendedCount
 				rollups = append(rollups, rollup)
 			}

@@ -3,6 +3,7 @@ package timeslice
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -124,7 +125,8 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	set := u.set
 	u.restrictSet()
 	set.noteStart(u.start)
-	files, err := u.listChanges(ctx, u.extendPastEnd(u.listNeededRanges()))
+	allowed := u.findAllowedRange()
+	files, err := u.listChanges(ctx, u.extendPastEnd(u.listNeededRanges(allowed)))
 	if err != nil {
 		return false, err
 	}
@@ -136,7 +138,7 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	if !u.isDivision {
 		u.kept = plan.GridSpan{}
 		u.restrictSet() // An invalid leaf may have kept the rows at the start.
-		u.keepRowsAtGap(files.Files)
+		u.keepRowsAtGap(allowed, files.Files)
 	}
 	requested := plan.TimeRange{Min: u.start, Max: u.bounds.Max}
 	fileBounds := getFileBounds(files.Files).Extend(getFileBounds(files.commits))
@@ -151,6 +153,11 @@ func (u *update) advanceCells(ctx context.Context) (isComplete bool, err error) 
 	}
 
 	gaps := set.listGaps(u.bounds)
+	for _, gap := range gaps {
+		if !slices.ContainsFunc(files.ranges, func(listed plan.TimeRange) bool { return listed.Contains(gap) }) {
+			return false, fmt.Errorf("%w: the files of the gap %v were not listed", ErrUnavailable, gap)
+		}
+	}
 	stepStart, err := u.chooseStepStart(ctx, files.Files, gaps)
 	if err != nil {
 		return false, err
