@@ -23,6 +23,13 @@ func (c *Coordinator) findPreferredWorker(request *queryclient.Request) (_ routi
 	return shard[index], true
 }
 
+// isBriefFallback reports whether the tenant's refreshes will soon return to another worker. A degraded one can stay so for hours, as on
+// an overloaded host. It keeps the tenant's fills, and this node then maintains the slices that it refreshes, and their checkpoint.
+func (c *Coordinator) isBriefFallback(request *queryclient.Request) bool {
+	preferred, isFallback := c.findPreferredWorker(request)
+	return isFallback && !c.dependencies.Router.IsDegraded(preferred)
+}
+
 // isPreferredWorkerHealthy reports whether request should return to the tenant's first worker, however small it is. A late probe often
 // has its cause in the gateway, or in a pause that has ended, and a refresh here would first load a checkpoint and scan all events since.
 func (c *Coordinator) isPreferredWorkerHealthy(request *queryclient.Request) bool {
@@ -31,7 +38,7 @@ func (c *Coordinator) isPreferredWorkerHealthy(request *queryclient.Request) boo
 }
 
 // checkRedirect returns routing.ErrRedirected if the query should not scan rowCount rows here. The tenant's first coordinator
-// probably scans them too, for this query or for another panel, and only its slices get a checkpoint.
+// probably scans them too, for this query or for another panel.
 func (e *execution) checkRedirect(rowCount int64) error {
 	if rowCount <= maxFallbackRowCount || !e.request.AcceptsRedirect {
 		return nil

@@ -22,7 +22,7 @@ func (c *Coordinator) KeepCheckpoints(ctx context.Context) { c.slices.Run(ctx) }
 // openWindow sets e.window, once. It stays nil if the query bypasses slices. isOnlyScan is set if e.plan is the whole statement.
 func (e *execution) openWindow(ctx context.Context, isOnlyScan bool) {
 	if request := e.request; !e.bypassesSlices && !request.NoCache && !request.IsTail && request.AfterSnapshot == 0 && request.UntilSnapshot == 0 && e.window == nil {
-		_, isFallback := e.coordinator.findPreferredWorker(request)
+		isFallback := e.coordinator.isBriefFallback(request)
 		e.window = e.coordinator.slices.Open(ctx, request.Tenant, e.plan, timeslice.OpenOptions{MayBePanel: isOnlyScan && !request.IsPaired, IsFallback: isFallback})
 	}
 }

@@ -183,6 +183,12 @@ func (r *Router) IsResponding(node Node) bool {
 	return !r.startProbe(node).isSuspect && r.isResponsive(node, false)
 }
 
+// IsDegraded reports whether many of node's recent probes were slow.
+func (r *Router) IsDegraded(node Node) bool {
+	health := r.startProbe(node)
+	return health.isDegraded()
+}
+
 // IsHealthy reports whether node is not degraded, and answers a probe before that is overdue.
 func (r *Router) IsHealthy(node Node) bool {
 	health := r.startProbe(node)

@@ -47,6 +47,7 @@ type checkpointState struct {
 	loaded chan struct{}
 	// replaced are deleted after the next write.
 	replaced            []objstore.Object
+	writtenName         string
 	writtenAt           time.Time
 	hasChanged, hasFill bool
 	// replayBytes is what the updates since the last write have read. writtenBytes is the size of that write, which includes kept rows.
@@ -117,9 +118,9 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	s.mutex.Lock()
 	t := s.getTenantLocked(owner)
 	if unread, exists := s.findUnreadCheckpointLocked(t); exists && t.loaded == nil {
-		t.addKnownNames(unread.Name)
 		t.loaded = make(chan struct{})
-		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner, s.directory[owner.Ref()])
+		go s.loadCheckpoint(context.WithoutCancel(ctx), t, owner, s.directory[owner.Ref()], slices.Clone(t.knownNames))
+		t.addKnownNames(unread.Name)
 	}
 	loaded := t.loaded
 	s.mutex.Unlock()
@@ -131,8 +132,8 @@ func (s *Store) waitForCheckpoint(ctx context.Context, owner tenant.Tenant) {
 	}
 }
 
-func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant, listed []checkpoint.Object) {
-	windows, listed, err := s.readNewestCheckpoint(ctx, owner, listed)
+func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tenant.Tenant, listed []checkpoint.Object, knownNames []string) {
+	windows, listed, err := s.readNewestCheckpoint(ctx, owner, listed, knownNames)
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
@@ -140,7 +141,8 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addSavedWindowsLocked(t, windows)
-	t.replaced = nil
+	// This worker's own checkpoint can be newer than the directory.
+	t.replaced = slices.DeleteFunc(slices.Clone(t.replaced), func(object objstore.Object) bool { return object.Name != t.writtenName })
 	for _, object := range listed {
 		t.addKnownNames(object.Name)
 		t.replaced = append(t.replaced, object.Object)
@@ -168,16 +170,18 @@ func (s *Store) addSavedWindowsLocked(t *tenantWindows, windows []savedWindow) {
 	}
 }
 
-// readNewestCheckpoint returns the windows of the newest intact copy, and all of owner's checkpoints. listed is from the directory.
-// A write deletes the previous checkpoint, so listed is current while its first element exists. Otherwise the read of that one would
-// wait for an unreachable endpoint until the timeout.
-func (s *Store) readNewestCheckpoint(ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object) (windows []savedWindow, _ []checkpoint.Object, err error) {
+// readNewestCheckpoint returns those of owner's checkpoints that are not in knownNames, and the windows of the newest intact one.
+// listed is from the directory, and has one. A write deletes the previous checkpoint, so listed is current while that one exists.
+// Otherwise its read would wait for an unreachable endpoint until the timeout.
+func (s *Store) readNewestCheckpoint(
+	ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object, knownNames []string,
+) (windows []savedWindow, _ []checkpoint.Object, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	if !checkpoint.Exists(ctx, s.Objects, listed[0]) {
+	if listed = selectUnread(listed, knownNames); !checkpoint.Exists(ctx, s.Objects, listed[0]) {
 		var groups map[tenant.Ref][]checkpoint.Object
 		groups, err = checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
-		listed = groups[owner.Ref()]
+		listed = selectUnread(groups[owner.Ref()], knownNames)
 	}
 	for _, object := range listed {
 		if windows, err = s.readCheckpoint(ctx, owner, object); err == nil {
@@ -248,23 +252,33 @@ func (s *Store) writeCheckpoints(ctx context.Context) {
 	}
 }
 
-// isUnusedLocked reports whether to drop w. That includes a window that has had no query since another worker wrote a checkpoint, since
-// the tenant's next query would load that in its place. Under memory pressure, it includes an idle window.
+// isUnusedLocked reports whether to drop w. That includes a window that has had no query for directoryInterval and since another worker wrote a
+// checkpoint, since the tenant's next query would load that in its place. Under memory pressure, it includes an idle window.
 func (s *Store) isUnusedLocked(w *window) bool {
 	age := time.Since(w.usedAt)
 	if len(w.lock) > 0 || age > checkpoint.MaxAge {
 		return age > checkpoint.MaxAge
 	}
 	unread, exists := s.findUnreadCheckpointLocked(w.owner)
-	return exists && unread.CreatedAt.After(w.usedAt) || age > idleAge && s.size >= s.getPressureThreshold()
+	return exists && unread.CreatedAt.After(w.usedAt) && age > directoryInterval || age > idleAge && s.size >= s.getPressureThreshold()
 }
 
-// findUnreadCheckpointLocked returns the newest checkpoint of t in the directory, unless this worker has read or written it.
+// findUnreadCheckpointLocked returns the newest checkpoint of t in the directory that this worker has neither read nor written.
+// It can be older than one that it has, while a degraded worker fills windows and this one refreshes the others.
 func (s *Store) findUnreadCheckpointLocked(t *tenantWindows) (object checkpoint.Object, exists bool) {
-	if listed := s.directory[t.tenant.Ref()]; len(listed) > 0 && !slices.Contains(t.knownNames, listed[0].Name) {
-		return listed[0], true
+	if unread := selectUnread(s.directory[t.tenant.Ref()], t.knownNames); len(unread) > 0 {
+		return unread[0], true
 	}
 	return object, false
+}
+
+func selectUnread(listed []checkpoint.Object, knownNames []string) (unread []checkpoint.Object) {
+	for _, object := range listed {
+		if !slices.Contains(knownNames, object.Name) {
+			unread = append(unread, object)
+		}
+	}
+	return unread
 }
 
 func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err error) {
@@ -289,7 +303,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	s.metrics.checkpoints.WithLabelValues("write", getResultLabel(err)).Inc()
 	s.mutex.Lock()
 	if t.hasChanged = t.hasChanged || err != nil; err == nil {
-		t.replaced, t.writtenBytes = []objstore.Object{{Name: name, Locations: locations}}, int64(len(data))
+		t.replaced, t.writtenName, t.writtenBytes = []objstore.Object{{Name: name, Locations: locations}}, name, int64(len(data))
 	}
 	s.mutex.Unlock()
 	if err != nil {

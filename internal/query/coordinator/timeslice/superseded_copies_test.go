@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/query/checkpoint"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -18,12 +19,35 @@ func TestCopiesAreDroppedAtTheNextCheckpointOfTheirCoordinator(t *testing.T) {
 		owner, saved := tenant.Tenant{ID: "acme"}, newSavedWindow()
 		saved.usedAt = time.Now()
 		store.addSavedWindowsLocked(store.getTenantLocked(owner), []savedWindow{saved})
-		time.Sleep(time.Second)
+		time.Sleep(checkpointInterval)
 		store.writeCheckpoints(t.Context())
 		require.Positive(t, store.GetSize())
 
 		store.directory = map[tenant.Ref][]checkpoint.Object{owner.Ref(): {{CreatedAt: time.Now()}}}
 		store.writeCheckpoints(t.Context())
 		require.Zero(t, store.GetSize())
+	})
+}
+
+func TestOwnCheckpointDoesNotHideAnOlderOneOfAnotherWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := objstoretest.NewStore(2)
+		store := NewStore(1<<20, Dependencies{Objects: objects, UsesCheckpoints: func() bool { return true }, Metrics: prometheus.NewRegistry()})
+		close(store.isDirectoryListed)
+		owner, saved := tenant.Tenant{ID: "acme"}, newSavedWindow()
+		putCheckpoint := func(windows ...savedWindow) (name string) {
+			time.Sleep(time.Second)
+			data, err := encodeCheckpoint(formatIdentity("", owner), windows)
+			require.NoError(t, err)
+			name = checkpoint.NewName(&owner, time.Now())
+			_, err = objects.Put(t.Context(), name, data)
+			require.NoError(t, err)
+			return name
+		}
+		putCheckpoint(saved)
+		store.getTenantLocked(owner).addKnownNames(putCheckpoint())
+		require.True(t, store.listDirectory(t.Context()))
+		store.waitForCheckpoint(t.Context(), owner)
+		require.Len(t, store.tenants[owner.Ref()].plans[saved.key], 1)
 	})
 }
