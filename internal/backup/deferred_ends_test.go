@@ -21,5 +21,5 @@ func TestRestoreBoundsTheDeferredRecordsOfAPartitionThatHasLostItsRecords(t *tes
 	require.NoError(t, err)
 	_, deferredEnds, err := f.Metastore.FindCompleteSnapshot(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, map[uint32]uint64{f.partition.ID: 13}, deferredEnds)
+	require.Equal(t, map[uint32]uint64{f.partition.ID: 13}, deferredEnds.Offsets)
 }

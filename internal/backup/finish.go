@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metaapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/recovery"
+	"github.com/zorvane/zorvane/internal/metadata/packmeta"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -129,17 +130,15 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 }
 
 // findDeferredEnds returns [recovery.RestoreEnds.Deferred].
-func (f Finisher) findDeferredEnds(ctx context.Context, queueEnds map[uint32]uint64) (map[uint32]uint64, error) {
+func (f Finisher) findDeferredEnds(ctx context.Context, queueEnds map[uint32]uint64) (packmeta.DeferredEnds, error) {
 	scan, err := f.Metastore.ScanEntries(ctx)
 	if err != nil {
-		return nil, err
+		return packmeta.DeferredEnds{}, err
 	}
-	ends := maps.Clone(queueEnds)
+	ends := packmeta.DeferredEnds{Offsets: maps.Clone(queueEnds)}
 	for entry := range scan.ScannedEntries {
 		for _, record := range entry.LiveQuarantined {
-			if record.IsClaimDeferred() {
-				ends[record.Partition] = max(ends[record.Partition], record.QueueOffset+1)
-			}
+			ends.AddRecord(record)
 		}
 	}
 	return ends, nil

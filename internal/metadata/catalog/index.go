@@ -40,7 +40,7 @@ type Index struct {
 	// read without the mutex.
 	completeSnapshot atomic.Int64
 	// restoredDeferredCounts counts each tenant's deferred records before deferredEnds, which the lost store may have replayed.
-	deferredEnds           map[uint32]uint64
+	deferredEnds           packmeta.DeferredEnds
 	restoredDeferredCounts map[tenant.Ref]int
 	// replaySnapshots has the last snapshot that has removed a quarantined record of a tenant. An older one may lack its events.
 	replaySnapshots map[tenant.Ref]int64

@@ -35,8 +35,8 @@ type Source interface {
 	ScanEntriesStale(ctx context.Context) (*packmeta.EntryUpdate, error)
 	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*packmeta.EntryUpdate)) error
-	FindCompleteSnapshot(ctx context.Context) (snapshot int64, deferredEnds map[uint32]uint64, err error)
-	FindCompleteSnapshotStale(ctx context.Context) (snapshot int64, deferredEnds map[uint32]uint64, err error)
+	FindCompleteSnapshot(ctx context.Context) (snapshot int64, deferredEnds packmeta.DeferredEnds, err error)
+	FindCompleteSnapshotStale(ctx context.Context) (snapshot int64, deferredEnds packmeta.DeferredEnds, err error)
 }
 
 // Replica is an [Index] that follows the metastore.
@@ -105,7 +105,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
 	}
 	var completeSnapshot int64
-	var deferredEnds map[uint32]uint64
+	var deferredEnds packmeta.DeferredEnds
 	if err == nil {
 		completeSnapshot, deferredEnds, err = r.source.FindCompleteSnapshot(ctx)
 	}
@@ -155,7 +155,7 @@ func (r *Replica) loadStaleScan(ctx context.Context) {
 	scan, err := r.source.ScanEntriesStale(ctx)
 	if err == nil && clusterview.IsRestoredBetween(0, scan.Snapshot) {
 		var completeSnapshot int64
-		var deferredEnds map[uint32]uint64
+		var deferredEnds packmeta.DeferredEnds
 		completeSnapshot, deferredEnds, err = r.source.FindCompleteSnapshotStale(ctx)
 		r.setCompleteSnapshot(completeSnapshot, deferredEnds)
 	}

@@ -26,7 +26,7 @@ func (r *Replica) waitForCompleteSnapshot(ctx context.Context) {
 }
 
 // setCompleteSnapshot applies the results of [Source.FindCompleteSnapshot]. It holds the mutex, so that a selection sees both or neither.
-func (x *Index) setCompleteSnapshot(snapshot int64, deferredEnds map[uint32]uint64) {
+func (x *Index) setCompleteSnapshot(snapshot int64, deferredEnds packmeta.DeferredEnds) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.completeSnapshot.Store(snapshot)
@@ -44,7 +44,7 @@ func (x *Index) recountRestoredDeferredLocked() {
 }
 
 func (x *Index) countRestoredDeferredLocked(record *packmeta.QuarantinedRecord, delta int) {
-	if record.IsClaimDeferred() && record.QueueOffset < x.deferredEnds[record.Partition] {
+	if x.deferredEnds.ContainsRecord(record) {
 		x.restoredDeferredCounts[record.Tenant] += delta
 	}
 }

@@ -17,25 +17,29 @@ import (
 func TestListingIsRefusedWhileItsTenantHasADeferredRecordFromBeforeARestore(t *testing.T) {
 	const snapshot = clusterview.RestoreRevisionBump + 5
 	earlier, later, malformed := tenant.Ref{ID: "earlier"}, tenant.Ref{ID: "later"}, tenant.Ref{ID: "malformed"}
+	released := tenant.Ref{ID: "released"}
 	pack := &packmeta.Pack{Object: "pack", Quarantined: []packmeta.QuarantinedRecord{
 		{Tenant: earlier, Partition: 1, QueueOffset: 9, Reason: packmeta.ReasonClaimDeferred},
 		{Tenant: later, Partition: 1, QueueOffset: 10, Reason: packmeta.ReasonClaimDeferred},
 		{Tenant: later, Partition: 2, QueueOffset: 0, Reason: packmeta.ReasonClaimDeferred},
 		{Tenant: malformed, Partition: 1, QueueOffset: 8, Reason: "it cannot be encoded"},
+		{Tenant: released, Partition: 1, QueueOffset: 7, Reason: packmeta.FormatReleasedReason("before the restore")},
+		{Tenant: later, Partition: 1, QueueOffset: 6, Reason: packmeta.FormatReleasedReason("after the restore")},
 	}}
 	commit := &packmeta.EntryUpdate{Snapshot: snapshot + 1, Changes: []packmeta.EntryChange{{Object: pack.Object, Pack: pack, Revision: snapshot + 1}}}
 	for name, addRecords := range map[string]func(*Replica){
 		"committed after the load": func(replica *Replica) { replica.Apply(commit) },
 		"in the scan":              func(replica *Replica) { replica.Reset(commit) },
 		"committed before the ends are known": func(replica *Replica) {
-			replica.setCompleteSnapshot(packmeta.NoCompleteSnapshot, nil)
+			replica.setCompleteSnapshot(packmeta.NoCompleteSnapshot, packmeta.DeferredEnds{})
 			replica.Apply(commit)
 			replica.waitForCompleteSnapshot(t.Context())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := catalogtest.NewFakeSource(snapshot)
-			source.DeferredEnds = map[uint32]uint64{1: 10}
+			source.DeferredEnds = packmeta.DeferredEnds{Offsets: map[uint32]uint64{1: 10}}
+			source.DeferredEnds.AddRecord(&pack.Quarantined[4])
 			replica := NewReplica(source, slog.New(slog.DiscardHandler))
 			replica.loadStaleScan(t.Context())
 			addRecords(replica)
@@ -44,8 +48,10 @@ func TestListingIsRefusedWhileItsTenantHasADeferredRecordFromBeforeARestore(t *t
 				_, err := client.ListFiles(t.Context(), catalogclient.ListRequest{Tenant: owner, Table: tenant.Logs, AllowStale: true})
 				return err
 			}
-			err := listFiles(earlier)
-			require.True(t, apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable), "%v", err)
+			for _, owner := range []tenant.Ref{earlier, released} {
+				err := listFiles(owner)
+				require.True(t, apierror.HasCode(err, catalogclient.CodeSnapshotUnavailable), "%v", err)
+			}
 			require.NoError(t, listFiles(later))
 			require.NoError(t, listFiles(malformed))
 

@@ -25,19 +25,23 @@ func TestPredicateOfASubqueryEqualsStoredZeroOrOne(t *testing.T) {
 	for _, flags := range [][2]any{{int64(0), int64(1)}, {0.0, 1.0}, {false, true}, {"0", "1"}, {"false", "true"}, {int64(0), true}} {
 		cluster := createMixedCluster(t, flags[0], flags[1], int64(2))
 		for condition, expected := range map[string]string{
-			"x IN (SELECT id = 2 FROM logs)":                           `[[1],[2]]`,
-			"x NOT IN (SELECT id > 0 FROM logs)":                       `[[1],[3]]`,
-			"EXISTS (SELECT 1 FROM logs b WHERE (b.id = 2) = a.x)":     `[[1],[2]]`,
-			"NOT EXISTS (SELECT 1 FROM logs b WHERE (b.id = 2) = a.x)": `[[3]]`,
-			"x = (SELECT max(id) > 2 FROM logs)":                       `[[2]]`,
-			"(SELECT max(id) < 2 FROM logs) = x":                       `[[1]]`,
-			"x = ((SELECT max(id) FROM logs) > 2)":                     `[[2]]`,
-			"x = (NOT (SELECT max(id) > 2 FROM logs))":                 `[[1]]`,
-			"id = 2 AND 1 IN (SELECT id = 2 FROM logs)":                `[[2]]`,
-			"id = 2 AND 1 = (SELECT max(id) > 2 FROM logs)":            `[[2]]`,
-			"1 IN (id = 2, id = 3)":                                    `[[2],[3]]`,
-			"nullif(id = 2, x) IS NULL":                                `[[1],[2]]`,
-			"nullif(x, id = 2) IS NULL":                                `[[1],[2]]`,
+			"x IN (SELECT id = 2 FROM logs)":                                                   `[[1],[2]]`,
+			"x NOT IN (SELECT id > 0 FROM logs)":                                               `[[1],[3]]`,
+			"EXISTS (SELECT 1 FROM logs b WHERE (b.id = 2) = a.x)":                             `[[1],[2]]`,
+			"NOT EXISTS (SELECT 1 FROM logs b WHERE (b.id = 2) = a.x)":                         `[[3]]`,
+			"x = (SELECT max(id) > 2 FROM logs)":                                               `[[2]]`,
+			"(SELECT max(id) < 2 FROM logs) = x":                                               `[[1]]`,
+			"x = ((SELECT max(id) FROM logs) > 2)":                                             `[[2]]`,
+			"x = (NOT (SELECT max(id) > 2 FROM logs))":                                         `[[1]]`,
+			"id = 2 AND 1 IN (SELECT id = 2 FROM logs)":                                        `[[2]]`,
+			"id = 2 AND 1 = (SELECT max(id) > 2 FROM logs)":                                    `[[2]]`,
+			"1 IN (id = 2, id = 3)":                                                            `[[2],[3]]`,
+			"nullif(id = 2, x) IS NULL":                                                        `[[1],[2]]`,
+			"nullif(x, id = 2) IS NULL":                                                        `[[1],[2]]`,
+			"nullif(x, id > 5) = 1":                                                            `[[2]]`,
+			"nullif(x, id > 0) IN (0, 1)":                                                      `[[1]]`,
+			"nullif(x, id > 5) = 2":                                                            `[[3]]`,
+			"id IN (SELECT id FROM (SELECT id, nullif(x, id > 5) AS y FROM logs) WHERE y = 1)": `[[2]]`,
 		} {
 			assertRowsAtSearchVersion2(t, cluster, "SELECT id FROM logs a WHERE "+condition+" ORDER BY 1", expected)
 		}

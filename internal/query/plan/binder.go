@@ -244,7 +244,9 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 	}
 	if name == "nullif" && b.mayComparePredicateWithNumber(arguments) { // Only the comparison converts its operands.
 		b.countNodes(arguments[0].size, offset)
-		return b.newCall("case", offset, b.newCall("=", offset, arguments[0], arguments[1]), newConstant(value.Value{}, offset), arguments[0])
+		call := *b.newCall("case", offset, b.newCall("=", offset, arguments[0], arguments[1]), newConstant(value.Value{}, offset), arguments[0])
+		call.staticType = b.inferType(name, definition, arguments) // The predicate also decides how the result compares.
+		return &call
 	}
 	written := slices.Clone(arguments)
 	coerceParameters(name, definition, parameters, arguments)

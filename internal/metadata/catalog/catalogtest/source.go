@@ -35,7 +35,7 @@ type FakeSource struct {
 	Snapshot, CompleteSnapshot atomic.Int64
 	ReadCount                  atomic.Int64
 	IsDown                     atomic.Bool
-	DeferredEnds               map[uint32]uint64
+	DeferredEnds               packmeta.DeferredEnds
 	// ReadGate, if not nil, delays each read after it has determined its result.
 	ReadGate chan struct{}
 	Updates  chan *packmeta.EntryUpdate
@@ -78,16 +78,16 @@ func (s *FakeSource) ScanEntries(context.Context) (*packmeta.EntryUpdate, error)
 }
 
 // FindCompleteSnapshot returns CompleteSnapshot and, unless there is none, DeferredEnds.
-func (s *FakeSource) FindCompleteSnapshot(context.Context) (int64, map[uint32]uint64, error) {
+func (s *FakeSource) FindCompleteSnapshot(context.Context) (int64, packmeta.DeferredEnds, error) {
 	snapshot := s.CompleteSnapshot.Load()
 	if snapshot == packmeta.NoCompleteSnapshot {
-		return snapshot, nil, nil
+		return snapshot, packmeta.DeferredEnds{}, nil
 	}
 	return snapshot, s.DeferredEnds, nil
 }
 
 // FindCompleteSnapshotStale equals FindCompleteSnapshot.
-func (s *FakeSource) FindCompleteSnapshotStale(ctx context.Context) (int64, map[uint32]uint64, error) {
+func (s *FakeSource) FindCompleteSnapshotStale(ctx context.Context) (int64, packmeta.DeferredEnds, error) {
 	return s.FindCompleteSnapshot(ctx)
 }
 

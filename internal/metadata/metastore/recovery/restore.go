@@ -128,7 +128,7 @@ type RestoreEnds struct {
 	// Queue has the end offset of each data partition.
 	Queue map[uint32]uint64
 	// Deferred also follows the deferred records in the restored entries, whose partitions may be deleted or have lost their records.
-	Deferred map[uint32]uint64
+	Deferred packmeta.DeferredEnds
 }
 
 // FinishRestore lets the change log start again. If isLossless, it also ends a suspension of garbage collection by the restore.
