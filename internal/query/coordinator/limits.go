@@ -31,7 +31,8 @@ const (
 
 // tenantStates holds the state of the tenants that this node has coordinated recently.
 type tenantStates struct {
-	fills fillQueue
+	fills       fillQueue
+	fillBacklog fillBacklog
 
 	mutex     sync.Mutex // guards the fields below and each state's lastUsed
 	states    map[tenant.Ref]*tenantState

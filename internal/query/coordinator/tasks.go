@@ -58,6 +58,11 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	defer cancel()
 	loads := e.tenant.loads.openAccount(schedule.workerNames)
 	defer loads.close()
+	var backlog *backlogAccount
+	if e.isFill && e.isLong {
+		backlog = e.coordinator.tenants.fillBacklog.openAccount(schedule.workerNames)
+		defer backlog.close()
+	}
 	outcomes, window := make(chan *scanOutcome, 1), newTaskWindow(schedule)
 	var started []*scanOutcome
 	for {
@@ -73,6 +78,9 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			isShortOfMemory := task.reductionCount > 0
 			if isShortOfMemory {
 				outcome.workerIndex = window.chooseWorker(e.exchange.sumHeldBytes(schedule.workerNames))
+			}
+			if backlog != nil {
+				outcome.workerIndex = backlog.placeTask(outcome.workerIndex, task.scheduledTask, !isShortOfMemory)
 			}
 			outcome.workerIndex = loads.placeTask(outcome.workerIndex, task.byteCount, !e.isRepeated && !isShortOfMemory && !task.isProbe)
 			window.runningCounts[outcome.workerIndex]++
@@ -110,7 +118,9 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			outcome.cancel()
 			started = slices.DeleteFunc(started, func(other *scanOutcome) bool { return other == outcome })
 			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
-			window.runningCounts[outcome.workerIndex]--
+			if window.runningCounts[outcome.workerIndex]--; backlog != nil {
+				backlog.removeTask(outcome.workerIndex, outcome.task.scheduledTask)
+			}
 			if err := e.finishScan(ctx, window, outcome); err != nil {
 				return err
 			}
