@@ -62,11 +62,14 @@ func (g *lazyGroup) fillCPUSlots() {
 }
 
 func (g *lazyGroup) raiseGoroutineCount(count int) {
-	for started := g.startedCount.Load(); started < int64(count) && g.takenCount.Load() < int64(g.itemCount); started = g.startedCount.Load() {
-		if !g.startedCount.CompareAndSwap(started, int64(count)) {
+	for {
+		started := g.startedCount.Load()
+		addedCount := min(count-int(started), g.itemCount-int(g.takenCount.Load()))
+		if addedCount <= 0 {
+			return
+		} else if !g.startedCount.CompareAndSwap(started, int64(count)) {
 			continue
 		}
-		addedCount := min(count-int(started), g.itemCount-int(g.takenCount.Load()))
 		if g.slots != nil {
 			g.goroutines.Go(func() { g.startGoroutinesInSlots(addedCount) })
 			return
