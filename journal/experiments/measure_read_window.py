@@ -2,13 +2,15 @@
 """Time scans, and panels beside them, on a limited link with a store that pauses. For journal/read-window.md.
 
     measure_scans.py load BINARY DATA_DIR SCALE_BINARY big:logs:1:3000000:99 big2:logs:1:3000000:29 big:events:1:100:0 small:events:1:100:0
-    unshare --net measure_read_window.py BINARY DATA_DIR MBIT_PER_SECOND PAUSE_FRACTION SECONDS
+    unshare --net measure_read_window.py BINARY DATA_DIR MBIT_PER_SECOND PAUSE_FRACTION SECONDS [TUNNEL_COST]
 
 It needs root and tc, and works on a copy of DATA_DIR. A rate of 0 leaves the link unlimited. SECONDS is a multiple of 10.
+The worker gets the first five of at least seven CPUs. TUNNEL_COST is the CPU seconds per GB that two other processes then use there.
 """
-import collections, json, os, random, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.error, urllib.request
+import collections, json, multiprocessing, os, random, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.error, urllib.request
 
 binary, source_directory, rate, pause_fraction, duration = sys.argv[1], sys.argv[2], int(sys.argv[3]), float(sys.argv[4]), int(sys.argv[5])
+tunnel_cost, cpus = float((sys.argv[6:] or [0])[0]), sorted(os.sched_getaffinity(0))
 GATEWAY = "http://127.0.0.1:8420"
 QUERIES = {
     "columns": "SELECT count(*), service, avg(duration_ms) FROM logs GROUP BY service ORDER BY 2",
@@ -46,6 +48,18 @@ def pause_store():
         os.kill(pid, signal.SIGSTOP)
         time.sleep(generator.expovariate(1 / 0.06))
         os.kill(pid, signal.SIGCONT)
+
+
+def imitate_tunnel():
+    os.sched_setaffinity(0, cpus[:5])
+    os.nice(-10)
+    previous = None
+    while True:
+        current = next(int(line.split()[1]) for line in open("/proc/net/dev") if line.split()[0] == "lo:")
+        end, previous = time.process_time() + min((current - (previous or current)) / 1e9 * tunnel_cost / 2, 0.005), current
+        while time.process_time() < end:
+            pass
+        time.sleep(0.0003)
 
 
 def limit_link(port):
@@ -89,17 +103,21 @@ subprocess.run("ip link set lo up".split(), check=True)
 secrets = json.load(open(f"{directory}/data/supervisor.json"))
 if rate:
     limit_link(secrets["ports"]["object-store-0/s3"])
-environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h", "ZORVANE_TOKEN_INDEX": "false", "ZORVANE_CPU_SLOTS": "4"}
-cluster = subprocess.Popen([binary, "dev", "--data-dir", f"{directory}/data", *"--query-workers 1 --writers 1 --gateways 1".split()], env=environment,
+environment = {**os.environ, "ZORVANE_SCRUB_INTERVAL": "0", "ZORVANE_SWEEP_INTERVAL": "24h", "ZORVANE_TOKEN_INDEX": "false"}
+cluster = subprocess.Popen([binary, "dev", "--data-dir", f"{directory}/data", *f"--query-workers 1 --writers 1 --gateways 1 --cpus query-worker={cpus[0]}-{cpus[4]}".split()], env=environment,
                            stdout=open(f"{directory}/log", "w"), stderr=subprocess.STDOUT)
 pauses = threading.Thread(target=pause_store)
 try:
     while b"ready" not in open(f"{directory}/log", "rb").read().lower() and cluster.poll() is None:
         time.sleep(0.3)
     keys = {tenant: send_request(f"/admin/v1/tenants/{tenant}/keys", secrets["admin_token"], {"scopes": ["query"]})["key"] for tenant in ["big", "big2", "small"]}
+    for pid in [os.getpid()] + [node["pid"] for node in json.load(open(f"{directory}/data/cluster.json"))["nodes"] if node["role"] != "query-worker"]:
+        subprocess.run(["taskset", "-apc", f"{cpus[5]}-{cpus[-1]}", str(pid)], stdout=subprocess.DEVNULL)
+    for _ in range(2 if tunnel_cost else 0):
+        multiprocessing.get_context("fork").Process(target=imitate_tunnel, daemon=True).start()
     time.sleep(2)
     pauses.start()
-    print(f"{rate} Mbit/s, paused {pause_fraction}: {time_lone_scans()}" + (f"; {time_panels_beside_scans()}" if duration else ""), flush=True)
+    print(f"{rate} Mbit/s, paused {pause_fraction}, tunnel {tunnel_cost}: {time_lone_scans()}" + (f"; {time_panels_beside_scans()}" if duration else ""), flush=True)
 finally:
     is_finished.set()
     if pauses.is_alive():
