@@ -13,10 +13,12 @@ import (
 const (
 	minReadWindowPerCPUSlot, maxReadWindowFactor = 3 << 20, 64
 	// The window has room for a queueing delay of readDelayFraction of the lowest latency, and at least minReadDelay.
-	readDelayFraction, minReadDelay = 1. / 3, 10 * time.Millisecond
-	// readWindowProbeFactor multiplies the window for one round after one that has raised it, and filled it without reaching that delay.
-	readWindowProbeFactor = 1.5
-	readPermitTimeout     = time.Second
+	readDelayFraction, minReadDelay = 1. / 8, 4 * time.Millisecond
+	// A probe round multiplies the window by probeFactor, which shows whether the link can carry more. Each period starts with one, and
+	// probeRoundCount follow a growth by minGrowthFactor. Every round is one while no refresh has read for refreshTimeout.
+	probeFactor, probeRoundCount, minGrowthFactor = 1.5, 3, 1.1
+	refreshTimeout                                = 15 * time.Second
+	readPermitTimeout                             = time.Second
 	// readOverheadBytes is what a request occupies of the window besides its bytes.
 	readOverheadBytes = 128 << 10
 	// StreamBytesPerSecond is the typical throughput of one read from an object store.
@@ -38,10 +40,11 @@ type readWindow struct {
 	limiter *overload.Limiter
 	minSize float64
 
-	mutex                         sync.Mutex // guards the fields below
-	round                         readRound
-	roundIndex                    int
-	currentPeriod, previousPeriod readPeriod
+	mutex                           sync.Mutex // guards the fields below
+	round                           readRound
+	roundIndex, remainingProbeCount int
+	lastRefreshTime                 time.Time
+	currentPeriod, previousPeriod   readPeriod
 }
 
 // readRound sums the reads that have ended since start. Times are in seconds.
@@ -89,23 +92,35 @@ func (w *readWindow) endRoundLocked() float64 {
 	previousSize := max(period.maxSize, w.previousPeriod.maxSize)
 	period.maxSize = max(period.maxSize, (round.cost*latency+round.costTimesTransfer)/time.Since(round.start).Seconds())
 	size := max(period.maxSize, w.previousPeriod.maxSize)
-	if w.round = (readRound{start: time.Now()}); !round.isFull {
+	if size > minGrowthFactor*previousSize {
+		w.remainingProbeCount = probeRoundCount
+	}
+	if w.round = (readRound{start: time.Now()}); round.isFull {
+		switch w.roundIndex = (w.roundIndex + 1) % roundsPerPeriod; {
+		case w.roundIndex >= roundsPerPeriod-drainRoundCount:
+			return size / 2
+		case w.roundIndex == 0:
+			w.previousPeriod, w.currentPeriod = w.currentPeriod, readPeriod{minLatency: math.Inf(1)}
+			w.remainingProbeCount++
+		}
+	}
+	if w.remainingProbeCount == 0 && time.Since(w.lastRefreshTime) < refreshTimeout {
 		return size
 	}
-	switch w.roundIndex = (w.roundIndex + 1) % roundsPerPeriod; {
-	case w.roundIndex == 0:
-		w.previousPeriod, w.currentPeriod = w.currentPeriod, readPeriod{minLatency: math.Inf(1)}
-	case w.roundIndex >= roundsPerPeriod-drainRoundCount:
-		return size / 2
-	case round.getMeanLatency() < latency && size > previousSize:
-		return size * readWindowProbeFactor
-	}
-	return size
+	w.remainingProbeCount = max(w.remainingProbeCount-1, 0)
+	return size * probeFactor
+}
+
+func (w *readWindow) observeRefresh() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastRefreshTime = time.Now()
 }
 
 // admitRead waits until a read of byteCount bytes fits the window. It fails only if ctx ends.
 func (q *Query) admitRead(ctx context.Context, byteCount int64) (release func(), err error) {
 	if q.isInteractive() || failpoint.IsSet("disable/read-window") {
+		q.worker.readWindow.observeRefresh()
 		return func() {}, nil
 	}
 	defer func(start time.Time) { q.worker.ObserveElasticWait(time.Since(start)) }(time.Now())

@@ -57,11 +57,11 @@ func TestReadWindowFillsTheLinkWithAShortQueue(t *testing.T) {
 		minUtilization float64
 		maxQueueing    time.Duration
 	}{
-		"slow link":     {&simulatedLink{bytesPerSecond: 100e6, medianLatency: 25 * time.Millisecond}, 0.9, 40 * time.Millisecond},
-		"fast link":     {&simulatedLink{bytesPerSecond: 1e9, medianLatency: 25 * time.Millisecond}, 0.9, 20 * time.Millisecond},
-		"noisy store":   {&simulatedLink{bytesPerSecond: 1e9, medianLatency: 25 * time.Millisecond, slowFraction: 0.2}, 0.75, 20 * time.Millisecond},
-		"local store":   {&simulatedLink{bytesPerSecond: 1e9, medianLatency: time.Millisecond}, 0.9, 20 * time.Millisecond},
-		"distant store": {&simulatedLink{bytesPerSecond: 400e6, medianLatency: 120 * time.Millisecond}, 0.85, 70 * time.Millisecond},
+		"slow link":     {&simulatedLink{bytesPerSecond: 100e6, medianLatency: 25 * time.Millisecond}, 0.9, 35 * time.Millisecond},
+		"fast link":     {&simulatedLink{bytesPerSecond: 1e9, medianLatency: 25 * time.Millisecond}, 0.9, 10 * time.Millisecond},
+		"noisy store":   {&simulatedLink{bytesPerSecond: 1e9, medianLatency: 25 * time.Millisecond, slowFraction: 0.2}, 0.75, 12 * time.Millisecond},
+		"local store":   {&simulatedLink{bytesPerSecond: 1e9, medianLatency: time.Millisecond}, 0.9, 10 * time.Millisecond},
+		"distant store": {&simulatedLink{bytesPerSecond: 400e6, medianLatency: 120 * time.Millisecond}, 0.85, 35 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,6 +72,7 @@ func TestReadWindowFillsTheLinkWithAShortQueue(t *testing.T) {
 					readers.Go(func() {
 						for time.Now().Before(end) {
 							release, _ := query.admitRead(t.Context(), readSize)
+							query.worker.readWindow.observeRefresh()
 							link.readBytes(readSize)
 							release()
 						}
