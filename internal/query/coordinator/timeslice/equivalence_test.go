@@ -162,6 +162,9 @@ func runSeeds(t *testing.T, test func(*tableChanges)) {
 			if seed%6 != 0 {
 				timeslice.ScaleKeptRows(t, 50)
 			}
+			if seed%7 < 3 {
+				timeslice.WidenKeptLeaves(t)
+			}
 			runWithTable(t, seed, config, func(x *testTable) {
 				x.commitHistory(8*24*time.Hour, 6, 100)
 				x.commitHistory(2*time.Hour, 6, 100)

@@ -11,6 +11,13 @@ func ScaleKeptRows(t *testing.T, rowCount int64) {
 	})
 }
 
+// WidenKeptLeaves gives small leaves the cells of large ones. REQUIRES: t is not parallel.
+func WidenKeptLeaves(t *testing.T) {
+	previous := maxKeptLeafCount
+	maxKeptLeafCount = minKeptLeafCount
+	t.Cleanup(func() { maxKeptLeafCount = previous })
+}
+
 // SetFirstStepRowCount lets small tables need fills of several steps. REQUIRES: t is not parallel.
 func SetFirstStepRowCount(t *testing.T, rowCount int64) {
 	previous := firstStepRowCount

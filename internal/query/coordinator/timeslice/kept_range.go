@@ -23,8 +23,8 @@ const (
 	minDivisionLead, maxDivisionLead = int64(150 * time.Second), int64(15 * time.Minute)
 	// A scan for which a query waits keeps 1/waitedDivisor of what a division would. A refresh keeps at least minRefreshDuration, and a fill minFillDuration.
 	waitedDivisor, minRefreshDuration, minFillDuration = 8, int64(time.Minute), int64(4 * time.Minute)
-	// A range has up to about maxKeptLeafCount leaves, and each of those as many cells of rows. Large leaves make them fewer.
-	minKeptLeafCount, maxKeptLeafCount = 4, 48
+	// Large leaves lower their number in a range from maxKeptLeafCount to minKeptLeafCount.
+	minKeptLeafCount = 4
 )
 
 // Tests lower these.
@@ -33,6 +33,8 @@ var (
 	minDivisionRowCount int64 = 4 << 20
 	// maxBatchRowCount is about the most rows of the table whose matches a scan keeps in memory before it spills them.
 	maxBatchRowCount = 8e6
+	// A range has up to about maxKeptLeafCount leaves, and each of those as many cells of rows.
+	maxKeptLeafCount int64 = 48
 	// A cut leaf with over maxUnsplitBytes of rows is split into the cells of its pieces, so that a refresh reads only one of those.
 	maxUnsplitBytes int64 = 64 << 10
 	// A leaf's rows stay in memory while they take less than minSpilledBytes.

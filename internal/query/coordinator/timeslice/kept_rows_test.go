@@ -91,15 +91,19 @@ func TestKeptRowsKeepTheirTimesAndValues(t *testing.T) {
 	}
 }
 
-// The zoom starts with the narrow leaves of the shorter window, which it then widens.
+// largeLeafSQL has a group for each event.
+const largeLeafSQL = "SELECT count(*), sum(n) FROM (SELECT sequence, message, count(*) AS n FROM logs WHERE RANGE GROUP BY 1, 2)"
+
+// The fill learns only from its scan that the leaves are large, and then widens those after the kept rows.
 func TestWideningOfOtherLeavesLeavesTheKeptRows(t *testing.T) {
-	runWithTable(t, 1, defaultConfig, func(x *testTable) {
-		x.commitEvents(3000, 0, 46*time.Minute)
-		x.commitEvents(2000, 46*time.Minute, 2*time.Hour)
-		x.fillWindow(panel{sql: panelStatements[0], window: 45 * time.Minute, bucket: 10 * time.Second}.newRequest(0))
-		for range 20 {
-			time.Sleep(10*time.Second + time.Millisecond)
-			x.checkQuery(panel{sql: panelStatements[0], window: 110 * time.Minute, bucket: 1}.newRequest(0))
+	config := defaultConfig
+	config.CacheBytes = 3400 << 10
+	runWithTable(t, 1, config, func(x *testTable) {
+		x.commitEvents(5000, 0, 16*time.Minute)
+		for step := range 10 {
+			time.Sleep(20*time.Second + time.Millisecond)
+			scannedCount := x.countScannedRows(panel{sql: largeLeafSQL, window: 15 * time.Minute, bucket: 1}.newRequest(0))
+			require.True(x.t, step < 2 || scannedCount == 0, "step %d scanned %d rows", step, scannedCount)
 		}
 	})
 }
@@ -111,9 +115,13 @@ func TestRowsAreKeptOnlyInRangesThatWereListed(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			return nil
 		}
-		x.commitHistory(2*time.Minute, 24, 5)
-		for next, step := time.Now().Add(time.Millisecond), 0; step < 8; step++ {
-			next = next.Add(30*time.Second + time.Millisecond)
+		x.commitHistory(3*time.Minute, 36, 5)
+		next := time.Now()
+		for step := range 8 {
+			// The start is aligned at first, so no rows are kept yet.
+			if next = next.Add(30 * time.Second); step >= 2 {
+				next = next.Add(time.Millisecond)
+			}
 			time.Sleep(time.Until(next))
 			x.commitHistory(20*time.Second, 4, 5)
 			x.checkQuery(panel{sql: panelStatements[0], window: 2 * time.Minute, bucket: 1, isOpen: true}.newRequest(0))
@@ -121,19 +129,21 @@ func TestRowsAreKeptOnlyInRangesThatWereListed(t *testing.T) {
 	})
 }
 
-// A small spill file ends the kept ranges inside cells, so a cell has a leaf from each of two divisions.
+// Large leaves make the kept cells wider than the alignment of their ranges, so a cell gets a leaf from each of two divisions.
 func TestSplitOfACellKeepsAllItsLeaves(t *testing.T) {
 	timeslice.ScaleKeptRows(t, 50)
-	runWithTable(t, 1, defaultConfig, func(x *testTable) {
-		// Each file ends inside a cell of 30 s, and so does the range of its division.
-		for age := 20 * time.Minute; age > 0; age -= 10*time.Minute + 10*time.Second {
-			x.commitEvents(1000, max(age-10*time.Minute, 0), age)
-		}
-		for range 60 {
-			time.Sleep(10*time.Second + time.Millisecond)
-			x.checkQuery(panel{sql: panelStatements[0], window: 20 * time.Minute, bucket: 1}.newRequest(0))
-		}
-	})
+	timeslice.WidenKeptLeaves(t)
+	for delay := range time.Duration(3) {
+		runWithTable(t, 1, defaultConfig, func(x *testTable) {
+			time.Sleep(delay * 10 * time.Second)
+			x.commitEvents(1000, 0, 3*time.Minute)
+			for range 20 {
+				time.Sleep(10*time.Second + time.Millisecond)
+				x.commitEvents(50, 0, 9*time.Second)
+				x.checkQuery(panel{sql: panelStatements[0], window: 3 * time.Minute, bucket: 1}.newRequest(0))
+			}
+		})
+	}
 }
 
 func TestWorkerWithoutAUsableSpillDirectoryScansTheStart(t *testing.T) {
