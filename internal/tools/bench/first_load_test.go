@@ -8,8 +8,8 @@ import (
 )
 
 func TestFirstLoadEndsWithTheFirstRefreshWithoutFailure(t *testing.T) {
-	newPanelSample := func(scheduledSeconds, latencySeconds time.Duration, hasFailed bool) panelSample {
-		return panelSample{sample: sample{scheduled: scheduledSeconds * time.Second, latency: latencySeconds * time.Second, hasFailed: hasFailed}}
+	newPanelSample := func(scheduledSeconds, latencySeconds int, hasFailed bool) panelSample {
+		return panelSample{sample: sample{scheduled: time.Duration(scheduledSeconds) * time.Second, latency: time.Duration(latencySeconds) * time.Second, hasFailed: hasFailed}}
 	}
 	samples := []panelSample{newPanelSample(0, 1, false), newPanelSample(10, 2, false), newPanelSample(0, 30, true), newPanelSample(10, 30, true)}
 	end, isLoaded := findFirstLoad(samples)
