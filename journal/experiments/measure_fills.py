@@ -4,9 +4,10 @@
     measure_fills.py SERVER_BINARY DRIVER_BINARY MBIT_PER_SECOND SECONDS BENCH_FLAG...
 
 MBIT_PER_SECOND, unless 0, limits the replies of all object stores together. That changes the loopback device, so use a network namespace.
-PAUSE_INTERVAL is the mean number of seconds between two pauses of a query worker, of 80 to 200 ms each. DEV_FLAGS is passed to `zorvane dev`.
+PAUSE_INTERVAL is the mean number of seconds between two pauses of a query worker, of 80 to 200 ms each. PAUSED_WORKER_COUNT limits those workers.
+DEV_FLAGS is passed to `zorvane dev`.
 """
-import json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.request
+import contextlib, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.request
 
 COUNTERS = {
     "MB": "query_object_bytes_total", "M_rows": "query_rows_scanned_total", "listings": 'object_store_requests_total.*"list"',
@@ -34,10 +35,11 @@ def limit_link(mbit_per_second):
 def pause_worker(index, mean_interval):
     generator = random.Random(index)
     while not is_finished.wait(generator.expovariate(1 / mean_interval)):
-        pid = list_nodes("query-worker")[index]["pid"]
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(generator.uniform(0.08, 0.2))
-        os.kill(pid, signal.SIGCONT)
+        if pid := list_nodes("query-worker")[index].get("pid"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(generator.uniform(0.08, 0.2))
+                os.kill(pid, signal.SIGCONT)
 
 
 def read_metrics(node, token):
@@ -83,7 +85,7 @@ try:
             break
     if mbit_per_second:
         limit_link(mbit_per_second)
-    for index in range(len(list_nodes("query-worker")) if "PAUSE_INTERVAL" in os.environ else 0):
+    for index in range(int(os.environ.get("PAUSED_WORKER_COUNT", len(list_nodes("query-worker")))) if "PAUSE_INTERVAL" in os.environ else 0):
         threading.Thread(target=pause_worker, args=(index, float(os.environ["PAUSE_INTERVAL"]))).start()
     summary = print_counters(seconds)
 finally:
