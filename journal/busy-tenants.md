@@ -26,7 +26,18 @@ The row on `query_concurrency` is **an inference** for the late alert: only the 
 
 A third class of queries with its own share of the CPU was rejected on paper. A tenant could then take two shares, and 10 ms of CPU at the front of its tenant's queue take under a second beside the 72 tenants that can have a step.
 
-GAIN
+**Beyond the read window, these changes gain nothing that a small load can measure.** With the new window, this is the freshness of probes during the first 30 s of 40 first loads, on 32 idle cores with `GOMAXPROCS=6` for the servers:
+
+    measure_fills.py ./zorvane ./zorvane 1000 30 --start-at $(date +%s) --tenants 40 --dashboards 40 --rate 40000 --windows mixed --late-fraction 0.02 \
+        --history-events 5000000 --query-timeout 100s --duration 30s --report-interval 10s --no-compact --freshness-probes 20 --check-digests
+
+| | before the rows on slots, rank and read debt (`43bff966`) | after (`f96611bc`) |
+|---|---|---|
+| Freshness p99, s | 2.9 | 3.1, 2.7, 2.6 |
+| The slowest, s | 3.9 | 3.2, 3.1, 2.8 |
+
+Two of the three earlier runs met the time limit of 90 s, which the other four missed by 2-5 s. Without load the p99 is about 2.3 s. On 7 shared CPUs, through the main job's faults on that link,
+the slowest of 12 ID searches took 5.7 s on `6fd2862d` and 2.4 s on `ddb09931`, in one run each. No load on one machine reproduced the probes of 50-120 s: outside the loss of quorum, the worst period's p99 was 12 s before and 7 s after.
 
 ## First loads
 
@@ -80,7 +91,8 @@ The worker whose host withheld half of its CPU was degraded for every router, an
 | A mark in the worker's registration | One decision for all gateways, but a new stored field, and a worker cannot see its own lossy link. Not built |
 | **Fills stay, and the fallback maintains what it refreshes** | Built. Both write checkpoints, and read the other's |
 
-SLOW
+One of four workers was paused for about half of the time, with 60 dashboards on 7 shared CPUs, and all were killed after 210 s. In the next 10 s, the p99 of the answered panels fell from 9.1 s to 0.47 s,
+and the rows per new row from 27 to 3. That is one run each, and 13-18% of the panels of those 10 s missed in both, as they include the time without workers.
 
 A panel that is still filling costs a listing and a redirect at each refresh there.
 
@@ -88,6 +100,8 @@ A panel that is still filling costs a listing and a redirect at each refresh the
 
 The next one scans the events since the checkpoint while a client waits, which for the largest tenant was up to 40 million rows. A tenant now gets a checkpoint once its refreshes have read four times the size of its slices, so uploads are at most a quarter of those reads.
 A checkpoint is read in parallel parts of 2 MiB. Only tests show these two.
+
+When all workers were killed at a quarter of the size, four reads on the slowest worker met their timeout of 10 s while they waited behind those of other tenants, and those tenants were filled again. A read now has a minute.
 
 ## What remains
 

@@ -27,8 +27,9 @@ const (
 	sweepInterval = time.Second
 	// directoryInterval is how often all checkpoints are listed. So the query of a tenant without one waits for no request.
 	directoryInterval = 20 * time.Second
-	// checkpointTimeout bounds each listing, read and write.
-	checkpointTimeout = 10 * time.Second
+	// checkpointTimeout bounds each listing and write. loadTimeout bounds a read with its wait behind those of other tenants, which
+	// all start at once on a new worker. It is long, since the alternative is a fill.
+	checkpointTimeout, loadTimeout = 10 * time.Second, time.Minute
 	// firstDirectoryTimeout is how long the queries of a new worker wait for its first listing.
 	firstDirectoryTimeout = 2 * time.Second
 	// maxCheckpointBytes bounds the windows of one checkpoint, and the stored bytes that a worker reads at once.
@@ -176,11 +177,13 @@ func (s *Store) addSavedWindowsLocked(t *tenantWindows, windows []savedWindow) {
 func (s *Store) readNewestCheckpoint(
 	ctx context.Context, owner tenant.Tenant, listed []checkpoint.Object, knownNames []string,
 ) (windows []savedWindow, _ []checkpoint.Object, err error) {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	if listed = selectUnread(listed, knownNames); !checkpoint.Exists(ctx, s.Objects, listed[0]) {
+		listingCtx, cancelListing := context.WithTimeout(ctx, checkpointTimeout)
+		defer cancelListing()
 		var groups map[tenant.Ref][]checkpoint.Object
-		groups, err = checkpoint.List(ctx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
+		groups, err = checkpoint.List(listingCtx, s.Objects, checkpoint.GetTenantPrefix(owner.Ref()))
 		listed = selectUnread(groups[owner.Ref()], knownNames)
 	}
 	for _, object := range listed {
