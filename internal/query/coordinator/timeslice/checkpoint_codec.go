@@ -1,6 +1,7 @@
 package timeslice
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -76,7 +77,10 @@ func loadRange(stored [2]int64) plan.TimeRange { return plan.TimeRange{Min: stor
 
 func encodeCheckpoint(identity string, windows []savedWindow) ([]byte, error) {
 	body := storedCheckpoint{Identity: identity}
-	for _, w := range selectSavedRows(windows) {
+	for _, w := range windows {
+		if w.set = w.set.clone(); w.set.loadRows() != nil {
+			w.set.dropRows(math.MinInt64)
+		}
 		stored := storedWindow{
 			Key: w.key, Bounds: storeRange(w.bounds), UsedAt: w.usedAt.UnixNano(), UpdatedAt: w.set.updatedAt, Cutoff: w.set.cutoff, FieldBounds: map[int][2]int64{},
 		}
@@ -152,10 +156,10 @@ func clonePieces(partial queryresult.Partial) (cloned queryresult.Partial) {
 	return cloned
 }
 
-// selectSavedRows returns copies of windows whose kept rows are in memory, and end minDivisionLead after their starts. A new worker
+// selectSavedRows returns copies of windows whose kept rows end minDivisionLead after their starts, and their size. A new worker
 // keeps the next ones within that time. If they do not fit in a checkpoint, no window has any, since the panels share their scan.
-func selectSavedRows(windows []savedWindow) []savedWindow {
-	var size int64
+func selectSavedRows(windows []savedWindow) (_ []savedWindow, size int64) {
+	var rowBytes int64
 	windows = slices.Clone(windows)
 	for index := range windows {
 		set, bounds := windows[index].set.clone(), windows[index].bounds
@@ -167,14 +171,15 @@ func selectSavedRows(windows []savedWindow) []savedWindow {
 			set.restrictRange(plan.TimeRange{Min: set.findRetainedStart(bounds.Min, 0), Max: math.MaxInt64})
 			set.dropRows(end)
 		}
-		size += set.computeSize() + set.measureKeptRows().rowBytes
+		size, rowBytes = size+set.computeSize(), rowBytes+set.measureKeptRows().rowBytes
+	}
+	if size+rowBytes <= maxCheckpointBytes/4*3 {
+		return windows, size + rowBytes
 	}
 	for _, w := range windows {
-		if size > maxCheckpointBytes/4*3 || w.set.loadRows() != nil {
-			w.set.dropRows(math.MinInt64)
-		}
+		w.set.dropRows(math.MinInt64)
 	}
-	return windows
+	return windows, size
 }
 
 // loadRows moves all kept rows to memory.
@@ -188,13 +193,22 @@ func (s *sliceSet) loadRows() (err error) {
 	return nil
 }
 
-// spillSavedRows moves the kept rows of decoded windows to the spill file, or drops them.
-func (s *Store) spillSavedRows(windows []savedWindow) {
+// decodeAndSpill is decodeCheckpoint within s.decodedBytes. It moves the kept rows to the spill file, or drops them.
+func (s *Store) decodeAndSpill(ctx context.Context, data []byte, identity string) ([]savedWindow, error) {
+	var header zstd.Header
+	_ = header.Decode(data[min(len(data), 1):]) // decodeCheckpoint reports a malformed frame.
+	size := int64(min(header.FrameContentSize, maxCheckpointBytes))
+	if err := s.decodedBytes.Acquire(context.WithoutCancel(ctx), size); err != nil {
+		return nil, err
+	}
+	defer s.decodedBytes.Release(size)
+	windows, err := decodeCheckpoint(data, identity)
 	for _, w := range windows {
 		if s.spillLeaves(w.set) != nil {
 			w.set.dropRows(math.MinInt64)
 		}
 	}
+	return windows, err
 }
 
 // isWellFormed checks the first invariant of sliceSet.

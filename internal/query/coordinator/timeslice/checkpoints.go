@@ -138,7 +138,6 @@ func (s *Store) loadCheckpoint(ctx context.Context, t *tenantWindows, owner tena
 	if s.metrics.checkpoints.WithLabelValues("read", getResultLabel(err)).Inc(); err != nil {
 		s.Logger.Warn("read of checkpoint failed; the tenant's repeated queries scan their ranges again", "tenant", owner.ID, "error", err)
 	}
-	s.spillSavedRows(windows)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addSavedWindowsLocked(t, windows)
@@ -210,7 +209,7 @@ func (s *Store) readCheckpoint(ctx context.Context, owner tenant.Tenant, object 
 			err = s.Objects.ReadCopyInto(ctx, location, object.Name, 0, data)
 		}
 		if err == nil {
-			windows, err = decodeCheckpoint(data, formatIdentity(s.EngineVersion, owner))
+			windows, err = s.decodeAndSpill(ctx, data, formatIdentity(s.EngineVersion, owner))
 		}
 		if err == nil {
 			return windows, nil
@@ -296,6 +295,13 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	t.addKnownNames(name)
 	s.mutex.Unlock()
 
+	windows, size := selectSavedRows(windows)
+	size = min(size, maxCheckpointBytes)
+	if err := s.encodedBytes.Acquire(ctx, size); err != nil {
+		return err
+	}
+	releaseBytes := sync.OnceFunc(func() { s.encodedBytes.Release(size) })
+	defer releaseBytes()
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	data, err := encodeCheckpoint(formatIdentity(s.EngineVersion, owner), windows)
@@ -303,6 +309,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, t *tenantWindows) (err erro
 	if err == nil {
 		locations, err = s.Objects.Put(ctx, name, data)
 	}
+	releaseBytes()
 	s.metrics.checkpoints.WithLabelValues("write", getResultLabel(err)).Inc()
 	s.mutex.Lock()
 	if t.hasChanged = t.hasChanged || err != nil; err == nil {

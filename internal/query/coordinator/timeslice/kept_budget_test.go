@@ -1,16 +1,22 @@
 package timeslice
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/platform/spill"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const testSpillBytes = 600_000
@@ -66,5 +72,32 @@ func TestFullSpillFileTakesTheLastRowsOfTheLargestTenant(t *testing.T) {
 		require.Len(t, large.set.leaves, 30)
 		store.removeWindowLocked(large)
 		require.Equal(t, small.keptBytes, store.keptBytes)
+	})
+}
+
+func TestConcurrentCheckpointsHoldABoundedSizeOfKeptRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, backends := objstoretest.NewStore(1)
+		store := NewStore(1<<30, Dependencies{
+			Objects: objects, UsesCheckpoints: func() bool { return true }, SpillBytes: 1 << 30, Logger: slog.Default(), Metrics: prometheus.NewRegistry(),
+		})
+		var startedCount atomic.Int64
+		backends[0].SetHook(func(context.Context, objstoretest.Operation, string) error {
+			startedCount.Add(1)
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		})
+		saved := newSavedWindow()
+		saved.usedAt, saved.set.leaves[0].Rows = time.Now(), queryresult.Partial{make([]byte, maxCheckpointBytes/2)}
+		for _, tenantID := range []string{"first", "second"} {
+			owner := store.getTenantLocked(tenant.Tenant{ID: tenantID})
+			store.addSavedWindowsLocked(owner, []savedWindow{saved})
+			owner.noteChange(true)
+		}
+		go store.writeCheckpoints(t.Context())
+		synctest.Wait()
+		require.EqualValues(t, 1, startedCount.Load())
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 2, startedCount.Load())
 	})
 }

@@ -93,8 +93,9 @@ type Store struct {
 	capacity  int64
 	metrics   *metrics
 	spillFile *spill.File
-	// readBytes holds the size of each checkpoint that is being read.
-	readBytes *semaphore.Weighted
+	// readBytes holds the size of each checkpoint that is being read. decodedBytes and encodedBytes hold the uncompressed size
+	// of each that is being decoded or written, since its kept rows are in memory meanwhile.
+	readBytes, decodedBytes, encodedBytes *semaphore.Weighted
 	// isDirectoryListed is closed once the first listing of the checkpoints has ended.
 	isDirectoryListed chan struct{}
 
@@ -154,6 +155,7 @@ func NewStore(capacity int64, dependencies Dependencies) *Store {
 		isDirectoryListed: make(chan struct{}), spillFile: spill.NewFile(dependencies.SpillDirectory, dependencies.SpillBytes),
 	}
 	s.metrics, s.readBytes = newMetrics(s, dependencies.Metrics), semaphore.NewWeighted(maxCheckpointBytes)
+	s.decodedBytes, s.encodedBytes = semaphore.NewWeighted(maxCheckpointBytes), semaphore.NewWeighted(maxCheckpointBytes)
 	return s
 }
 
