@@ -58,6 +58,26 @@ func TestKeptRowsEqualUncachedAnswersWhileTheTableChanges(t *testing.T) {
 	})
 }
 
+// Each query has a random recent start and no end, so it continues or zooms one of several windows, in both directions.
+func TestRandomStartsEqualUncachedAnswers(t *testing.T) {
+	runSeeds(t, func(c *tableChanges) {
+		c.storage.AfterList = func(context.Context) error {
+			time.Sleep(30 * time.Millisecond)
+			return nil
+		}
+		maxRange := pick(c.testTable, 45*time.Second, 2*time.Minute, 5*time.Minute)
+		c.commitEvents(300, 0, maxRange)
+		for range 40 {
+			if c.commitRandomEvents(); c.random.IntN(6) == 0 {
+				c.applyRandomChange()
+			}
+			window := 1 + time.Duration(c.random.Int64N(int64(maxRange)))
+			c.checkQuery(panel{sql: "SELECT sequence / 3, count(*), sum(user) FROM logs WHERE RANGE GROUP BY 1 ORDER BY 1", window: window, bucket: 1, isOpen: true}.newRequest(0))
+			time.Sleep(time.Duration(c.random.Int64N(int64(3 * time.Second))))
+		}
+	})
+}
+
 // Each file has a few rows of each cell, so their pieces are joined. Each start is the time of an event, or a nanosecond later.
 func TestKeptRowsKeepTheirTimesAndValues(t *testing.T) {
 	timeslice.ScaleKeptRows(t, 500)
