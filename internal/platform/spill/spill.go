@@ -15,11 +15,16 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 	"weak"
 )
 
 // PageSize is the unit of allocation.
 const PageSize = 512
+
+// A read or a write fails after minTimeout, plus the time for its bytes at minBytesPerSecond.
+const minTimeout, minBytesPerSecond = 2 * time.Second, 20 << 20
 
 // ErrUnavailable wraps every error of the package.
 var ErrUnavailable = errors.New("the spill file is unavailable")
@@ -34,9 +39,13 @@ type File struct {
 	directory string
 	capacity  int64
 
-	mutex sync.Mutex // guards the fields below
-	// file is nil until a write has created it.
-	file *os.File
+	// overdueCount is the number of operations that still run after their timeout.
+	overdueCount atomic.Int64
+
+	createMutex sync.Mutex // guards file, which is nil until a write has created it, and then constant
+	file        *os.File
+
+	mutex sync.Mutex // guards the fields below, and is never held during I/O
 	// free is ascending, and no two of its extents are adjacent.
 	free []extent
 	// allocations has the blocks that were reachable at the last sweep, and all later ones. usedBytes is their size, and sweptBytes was that after the sweep.
@@ -68,7 +77,7 @@ func (f *File) GetUsedBytes() int64 {
 
 // Block is immutable data in a File.
 type Block struct {
-	file    *os.File
+	owner   *File
 	extents []extent
 	key     [16]byte
 	// sealedSize is the size of the encrypted data, which fills all extents but the last.
@@ -87,7 +96,7 @@ func (b *Block) newCipher() cipher.AEAD {
 
 // Write stores data, and overwrites that slice.
 func (f *File) Write(data []byte) (*Block, error) {
-	block := &Block{}
+	block := &Block{owner: f}
 	_, _ = rand.Read(block.key[:]) // It never fails.
 	data = block.newCipher().Seal(data[:0], nonce[:], data, nil)
 	block.sealedSize = int64(len(data))
@@ -100,13 +109,65 @@ func (f *File) Write(data []byte) (*Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	for _, part := range block.extents {
-		if _, err := block.file.WriteAt(data[:part.size], part.offset); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	err = f.runWithTimeout(block, func() error {
+		if err := f.createFile(); err != nil {
+			return err
 		}
-		data = data[part.size:]
+		for _, part := range block.extents {
+			if _, err := f.file.WriteAt(data[:part.size], part.offset); err != nil {
+				return err
+			}
+			data = data[part.size:]
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return block, nil
+}
+
+func (f *File) createFile() error {
+	f.createMutex.Lock()
+	defer f.createMutex.Unlock()
+	if f.file != nil {
+		return nil
+	}
+	created, err := os.CreateTemp(f.directory, "spill-")
+	if err != nil {
+		return err
+	} else if err := os.Remove(created.Name()); err != nil {
+		return errors.Join(err, created.Close())
+	}
+	f.file = created
+	return nil
+}
+
+// runWithTimeout runs an operation on the pages of block, which stay allocated until it ends. A system call cannot be cancelled, so
+// no other operation starts while one is overdue.
+func (f *File) runWithTimeout(block *Block, operation func() error) error {
+	if count := f.overdueCount.Load(); count > 0 {
+		return fmt.Errorf("%w: %d operations on the disk are overdue", ErrUnavailable, count)
+	}
+	done, timeout := make(chan error, 1), minTimeout+time.Duration(block.GetSize()*1000/minBytesPerSecond)*time.Millisecond
+	go func() {
+		defer runtime.KeepAlive(block)
+		done <- operation()
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		return nil
+	case <-time.After(timeout):
+		f.overdueCount.Add(1)
+		go func() {
+			<-done
+			f.overdueCount.Add(-1)
+		}()
+		return fmt.Errorf("%w: the disk did not transfer %d bytes within %v", ErrUnavailable, block.GetSize(), timeout)
+	}
 }
 
 // GetSize returns the bytes that b takes in its file.
@@ -114,15 +175,21 @@ func (b *Block) GetSize() int64 { return (b.sealedSize + PageSize - 1) / PageSiz
 
 // Read returns a copy of the data. It fails if the file has changed.
 func (b *Block) Read() ([]byte, error) {
-	defer runtime.KeepAlive(b)
-	data, position := make([]byte, b.GetSize()), int64(0)
-	for _, part := range b.extents {
-		if _, err := b.file.ReadAt(data[position:position+part.size], part.offset); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	sealed := make([]byte, b.GetSize())
+	err := b.owner.runWithTimeout(b, func() error {
+		remaining := sealed
+		for _, part := range b.extents {
+			if _, err := b.owner.file.ReadAt(remaining[:part.size], part.offset); err != nil {
+				return err
+			}
+			remaining = remaining[part.size:]
 		}
-		position += part.size
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	data, err := b.newCipher().Open(data[:0], nonce[:], data[:b.sealedSize], nil)
+	data, err := b.newCipher().Open(sealed[:0], nonce[:], sealed[:b.sealedSize], nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the block at offset %d is corrupt: %w", ErrUnavailable, b.extents[0].offset, err)
 	}
@@ -141,15 +208,6 @@ func (f *File) allocate(block *Block) error {
 	if f.usedBytes+size > f.capacity {
 		return fmt.Errorf("%w: %d of %d bytes are in use, and a block needs %d", errFull, f.usedBytes, f.capacity, size)
 	}
-	if f.file == nil {
-		created, err := os.CreateTemp(f.directory, "spill-")
-		if err != nil {
-			return err
-		} else if err := os.Remove(created.Name()); err != nil {
-			return errors.Join(err, created.Close())
-		}
-		f.file = created
-	}
 	for f.usedBytes += size; size > 0; {
 		taken := extent{f.free[0].offset, min(f.free[0].size, size)}
 		if f.free[0] = (extent{taken.offset + taken.size, f.free[0].size - taken.size}); f.free[0].size == 0 {
@@ -157,7 +215,7 @@ func (f *File) allocate(block *Block) error {
 		}
 		block.extents, size = append(block.extents, taken), size-taken.size
 	}
-	block.file, f.allocations = f.file, append(f.allocations, allocation{weak.Make(block), block.extents})
+	f.allocations = append(f.allocations, allocation{weak.Make(block), block.extents})
 	return nil
 }
 
