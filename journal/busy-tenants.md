@@ -105,6 +105,11 @@ When all workers were killed at a quarter of the size, four reads on the slowest
 
 ## What remains
 
+That first run at a quarter of the size was on `ddb09931`, without the changes for a worker that stays slow. Its hosts withheld 23% of the workers' CPU. Listings fell to 13-41 a second in the first nine minutes, and reads of checkpoints to 2-9.
+**It still missed:** the last dashboard loaded after 1,584 s, the slowest ID search took 6.5 s, and without a zone the panel p99 was 30 s and freshness 120 s.
+
+- The largest fills took steps of over a minute at that worker's pace, and were still running when all workers were killed. A step is at least all files that end at one time, and the loss of a coordinator loses it.
+- Without the zone, the slowest worker coordinated 60 queries a second in place of 6, and had most of the timeouts. Why gateways chose it is not traced.
+- Gateways and fallbacks disagree about workers near the limit of slow probes, so about 2-6% of the queries were redirected.
 - Without metastore quorum, a strict query is tried on a second coordinator, which loads the tenant's checkpoint for it.
 - A query that is no alert still waits for a slot behind `query_concurrency` long ones.
-- The loss of a coordinator loses its running steps.
