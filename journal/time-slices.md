@@ -74,6 +74,8 @@ It passed 200 further seeds on the first version. Of seven faults that were plan
 
 ## Kept rows
 
+This design and its [shares](#kept-rows-under-memory-pressure) were later replaced by [rows on disk](kept-rows.md).
+
 An unaligned start scanned 53 to 143 rows per new row. A merge sorts a row group by source and template, so the rows of 10 s are in every block of every column.
 
 | option | outcome |
