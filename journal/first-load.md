@@ -48,6 +48,8 @@ A proxy in the fallback would have needed its own progress, cancellation and bil
 
 ## The read window
 
+This controller [was later replaced](read-window.md).
+
 The window of reads in flight stayed near its minimum even on loopback. A round of its controller could end after one read, whose latency then became a baseline that no mean reached. A round now has 64 reads.
 This is one dashboard over 310 million rows on one worker, with the `s3` profile and alternating builds.
 
