@@ -42,7 +42,7 @@ other jobs. CPU milliseconds, range of three runs; the first three rows were run
 
 ## Hedging
 
-[A later entry](read-window.md#hedges) corrects the estimate under concurrent reads. One mechanism serves reads and writes: keep attempts running until enough distinct endpoints have succeeded, replace a failed one at
+[A later entry](read-window.md#hedges) has the hedges of scans. One mechanism serves reads and writes: keep attempts running until enough distinct endpoints have succeeded, replace a failed one at
 once, and add another when the request is slower than the running estimate of p95. The estimate rises when the whole store slows, so hedges
 do not double an overload. `BenchmarkReadLatency`, 8,000 reads of 8 KiB, 128 at once, one endpoint, one run:
 

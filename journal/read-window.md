@@ -104,11 +104,13 @@ The guess that hedges explained the bytes was wrong: most losers are cancelled b
 
 Each hedge did cost a connection: that scan had 9,600 reads, 1,060-1,460 hedges and 990-1,640 new connections.
 
-The estimate of the 95th percentile fell by 0.5% for each fast read. By calculation, at 2,000 reads a second it had halved before the slow reads of the same round ended, and so it oscillated. Its step is now divided among the reads in progress.
-A long query's read also waits twice as long, since only a stall matters to it. The same scan then had 29-55 hedges and, with open connections, 22-56 new ones. In a simulation of 192 readers, the first change gives 7% and both give 0.3%, and no read takes over 220 ms although 0.1% never answer.
+My guess was that the estimate of the 95th percentile oscillates, because it fell by 0.5% for each of thousands of fast reads a second. Its step is now divided among the reads in progress.
+**That gained little.** A simulation of 192 readers went from 7.6% to 7.1% of hedges, and from 9.5% to 8.6% with a store that has slow periods. Inferred: the rest is above 5% because a cancelled loser gives no sample.
+The gain is from a second change: a long query's read waits twice as long, since only a stall matters to it. That gives 0.3% and 0.8% in the simulation, where no read takes over 250 ms although 0.1% never answer.
+The scan on the machines then had 29-55 hedges and, with open connections, 22-56 new ones.
 Letting a loser finish, to keep its connection, was therefore not built.
 
-A read now goes to its second copy if the first has over twice as many reads in progress. With one store six times as slow, the simulation sends it 26% of the requests. Its gain on real stores was not measured by itself.
+A read now goes to its second copy if the first has over twice as many reads in progress. With one store six times as slow, the simulation sends it 26% of the requests in place of 37%, in the same total time. A gain on real stores was not measured.
 
 ## CPU of a read
 

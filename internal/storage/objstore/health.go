@@ -158,8 +158,7 @@ func (l *latencyEstimator) planHedge(size int64) (delay time.Duration, slowByteC
 // observe records that a transfer of size bytes succeeded after elapsed.
 func (l *latencyEstimator) observe(elapsed time.Duration, size int64) {
 	const maxStepSize, stepSizePerRound, ceiling, throughputWeight = 0.1, 0.5, float64(2 * time.Second), 0.25
-	// The slow samples of a round of concurrent transfers arrive after its fast ones. If each took a full step, the estimate would
-	// fall far below the percentile before the first slow one.
+	// Concurrent transfers share one step, so that the estimate does not follow each short change of the latency.
 	stepSize := min(maxStepSize, stepSizePerRound/float64(l.runningCount.Load()))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
