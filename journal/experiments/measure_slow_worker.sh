@@ -6,10 +6,10 @@ binary=$1 directory=$2 pids=()
 trap 'kill "${pids[@]}"; wait' EXIT
 ZORVANE_SCRUB_INTERVAL=0 "$binary" dev --data-dir "$directory" --query-workers 4 --object-stores 4 --cpus query-worker=0-15 --cpus object-store=16-25 >"$directory.log" 2>&1 &
 pids+=($!)
-until grep -q 'is ready' "$directory.log"; do sleep 0.2; done
+until grep -qs 'is ready' "$directory.log"; do sleep 0.2; done
 "$binary" bench --data-dir "$directory" --rate 200000 --tenants 100 --dashboards 100 --windows mixed --history-events 10000000 --start-at "$(date +%s)" --duration 5m >"$directory.bench.log" 2>&1 &
 pids+=($!)
-until grep -q 'sending for' "$directory.bench.log"; do
+until grep -qs 'sending for' "$directory.bench.log"; do
   kill -0 $!
   sleep 0.2
 done
