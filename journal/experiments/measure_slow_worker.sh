@@ -3,6 +3,7 @@
 # Usage: measure_slow_worker.sh BINARY EMPTY_DATA_DIRECTORY
 set -eu
 binary=$1 directory=$2 pids=()
+rm -f "$directory.log" "$directory.bench.log"
 trap 'kill "${pids[@]}"; wait' EXIT
 ZORVANE_SCRUB_INTERVAL=0 "$binary" dev --data-dir "$directory" --query-workers 4 --object-stores 4 --cpus query-worker=0-15 --cpus object-store=16-25 >"$directory.log" 2>&1 &
 pids+=($!)
