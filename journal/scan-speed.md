@@ -26,7 +26,7 @@ These ran without the read window. With 64 KiB, one run on a shared machine read
 | Another order of the chunks | Not built. This table has five columns of 107 to 160 KB, and only two can be next to the small ones |
 | A copy of the smallest chunks in the footer | Not built. It would need no further request, but a new format, and larger footers for every lookup |
 
-**The cost:** this scan makes 62% more requests, about $0.016 at a quarter of the size, and a first load about a fifth more. With bandwidth to spare it takes 16% longer.
+**The cost:** this scan makes 62% more requests, about $0.016 at a quarter of the size, and a first load 21% more. With bandwidth to spare it takes 16% longer.
 
 ## CPU
 
@@ -76,9 +76,37 @@ That was not enough. In the next large run, the host of one worker withheld 51% 
 A coordinator now sums the running tasks of all its fills by worker, and gives a new one to the worker with the least. That needs no message and no estimate of speed. Moving tasks that have started would repeat their reads, and was not built.
 In a simulation of six steps at once, on workers with speeds of 1, 1, 1, 1, 0.77 and 0.48, utilization went from 55% to 100%.
 
+[measure_slow_worker.sh](experiments/measure_slow_worker.sh) loads 100 dashboards on four workers of 4 cores, one of which shares its cores with busy loops. These are millions of rows a second, over 20 s:
 
+| | all workers | the slow one | each other one, in the median run |
+|---|---|---|---|
+| Before | 66.7 (41.7-68.9) | 15.7 | 16.6-17.2 |
+| After | 135.1 (110.1-136.6) | 19.9 | 36.1-39.9 |
 
 Refreshes still go to the worker that caches their files, where they precede fills.
+
+## All changes together
+
+This compares the build before this work with one that also has the new read window and the later changes to refreshes, on 2.9 billion rows.
+
+| | before | after | CPU-s | requests | GB |
+|---|---|---|---|---|---|
+| Two columns, on the link | 5.95 (5.84-6.12) | 3.36 (3.33-3.47) | 56.8, then 35.9 | 29,208, then 48,590 | 6.31, then 3.27 |
+| Two columns, no limit | 4.13 (3.96-4.40) | 3.33 (3.31-3.37) | 53.5, then 36.1 | 29,208, then 48,367 | 6.31, then 3.30 |
+| A first load, on the link | 5.14 (5.00-5.19) | 4.50 (4.14-4.65) | 40.0, then 29.9 | 9,090, then 10,998 | 4.91, then 4.68 |
+
+The link alone would take 2.5 s for the scan, and 3.6 s for the first load.
+
+The same runs had short versions of `zorvane bench --queries`, each on 8 cores, with only four warm runs and one cold run of a query. These are geometric means over compacted files, in ms of the cluster's CPU and of wall time:
+
+| queries | warm, before | after | cold, before | after |
+|---|---|---|---|---|
+| `incident`, Kubernetes | 13.9; 7.5 | 12.8; 7.9 | 104; 163 | 91; 169 |
+| `lookup` | 12.0; 6.3 | 5.7; 4.7 | 41; 116 | 40; 144 |
+| `reference` | 18.5; 10.6 | **21.1**; 11.5 | 94; 148 | **109; 171** |
+| `reference`, `wide-sparse` | 12.6; 9.7 | **19.3**; 13.9 | 55; 130 | 55; 132 |
+
+**The bold figures were worse in all three runs, and their cause is not traced.** A cold query of a few million rows fills the smallest window, and so probably gets the smaller gaps. Over fresh files the ranges overlapped. `operators` did not end within the time allowed, in either build.
 
 ## What stands in the way
 
