@@ -27,6 +27,7 @@ when they were written. The [manual](../README.md) describes the present.
 - [key-columns](key-columns.md): comparing retried events with stored rows.
 - [sent-hashes](sent-hashes.md): comparing events as they were sent.
 - [limits-of-retries](limits-of-retries.md): the retries that stay wrong.
+- [released-records](released-records.md): releasing the withheld requests of a revoked key.
 
 ## Queue and metastore
 
@@ -85,6 +86,10 @@ when they were written. The [manual](../README.md) describes the present.
 - [time-slices](time-slices.md): refreshing a dashboard incrementally.
 - [shared-scans](shared-scans.md): sharing scans among a dashboard's panels.
 - [first-load](first-load.md): why first loads repeated their scans under load.
+- [kept-rows](kept-rows.md): keeping the rows that a window's start will pass on disk.
+- [read-window](read-window.md): the limit on a worker's reads, and the causes of hedges.
+- [scan-speed](scan-speed.md): the bytes and CPU of large scans, and slow workers.
+- [busy-tenants](busy-tenants.md): small queries beside their tenant's fills, and the moves of coordinators.
 - [query-progress](query-progress.md): progress and partial results.
 
 ## Isolation
