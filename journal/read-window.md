@@ -66,6 +66,8 @@ While no refresh has read for 15 s, every round is a probe. `TestReadWindowFills
 | 3,200, tunnel | 2.5 → 2.1 | 6.9 → 5.5 | 5.3 → 4.5 | 57 → 59 | 217 (193-270) → 228 (183-265) | 492 → 85 | 74 → 82 |
 | Unlimited | 1.9 → 1.4 | 2.6 → 2.3 | 2.5 → 2.0 | 54 → 54 | 249 (187-277) → 233 (165-263) | 135 → 77 | 72 → 73 |
 
+The design without a latency signal, in three later runs: 7.1 s and panels of 80/285 ms on 800 Mbit/s; 2.1 and 5.2 s and 65/240 ms on 3,200; 1.3 and 2.4 s and 55/200 ms without a limit.
+
 The limits of the link of 3,200 Mbit/s are 1.6 and 5.0 s, without pauses. The machines ran only the margin of a third, with pauses, in three alternating runs:
 
 | | before | after |
@@ -118,6 +120,17 @@ On the machines, the S3 client was 15% of a worker in that scan: 9% TLS and syst
 
 - **The store sent each TLS record of 16 KiB by itself.** It now sends 256 KiB at once. A worker's system calls then returned 30 KB in place of 15, and the scan took 4.5-4.6 s for 4.8-5.7, in two runs each.
 - **The SDK builds its middleware for each call.** A range read now uses only its signer. A read of 8 KiB allocates 551 times in place of 928, client and server together. The SDK still parses errors, and repeats a 403, which corrects a wrong clock.
+
+CPU seconds of three lone scans without a limit or pauses, on 32 idle cores. The four builds ran side by side, three times:
+
+| build | worker | store |
+|---|---|---|
+| All changes | 17.5, 19.3, 18.7 | 3.7, 4.9, 4.6 |
+| With the SDK's client | 21.4, 21.4, 19.3 | 4.4, 5.0, 4.7 |
+| With a write for each TLS record | 20.7, 20.0, 18.8 | 5.4, 5.4, 5.5 |
+| With the old hedges | 19.5, 19.2, 19.1 | 4.2, 5.1, 5.1 |
+
+Only the store's gain from larger writes lies clearly outside the range. The signer's is 3-18% of a worker, and the hedges' is within the noise.
 
 ## What remains
 

@@ -16,7 +16,7 @@ import (
 const emptyPayloadSHA256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
 // rangeGetter sends GetObject with only the SDK's signer. The SDK's client builds its middleware for each call, which
-// is over half of a small read's CPU (journal/read-window.md).
+// makes about 380 allocations (journal/read-window.md).
 type rangeGetter struct {
 	config    S3Config
 	transport http.RoundTripper
