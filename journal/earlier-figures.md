@@ -4,7 +4,8 @@ These figures were published until [the runs for the current page](release-measu
 
 | section | commit |
 |---|---|
-| The main job | `9fd9b0d0` |
+| The main job | `9fd9b0d0`; the second table is of `c4e3f66b` |
+| Ingest beside release 0.1.0 | `ecccd351` |
 | Ingest on separate machines | `4cb123b` |
 | Ingest on one machine, beside VictoriaLogs | recorded in `d3457869` |
 | 40,000 tenants | recorded in `0b24df03` |
@@ -40,6 +41,43 @@ That is a fiftieth of the full rate. The host withheld 0.1% of the CPU. Every ru
 These runs are of `9fd9b0d0`. All three missed the panel p99 while a zone was lost, and run 1 also had failed panels then and after the zone's return.
 The read of checkpoints that caused it is fixed. **One run of the fixed build passed all 41 gates**, with a panel p99 of 0.49 s without the zone.
 The cause has not been isolated. [journal/shared-scans.md](shared-scans.md#the-main-job-through-its-failures) compares these runs with an earlier build that passed those gates.
+
+Three later runs, of `c4e3f66b`:
+
+| measure | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Gates passed, of the driver's 47 | **46** | 47 | 47 |
+| Ingest p99 in the worst period, ms | 39 | 75 | 41 |
+| First load: seconds until half / all of the dashboards have no panel over 1 s | 8 / 59 | 11 / 60 | 5 / 50 |
+| Failed panels, of 24,192: in the first load / as all query workers are killed | 70 / 191 | 80 / 192 | 17 / 192 |
+| Panel p99, ms: calm | 159 | 155 | 151 |
+| Beside a spike, three scans and failing writers | 161 | 170 | 221 |
+| On new query workers, once they are ready | 299 | 484 | 420 |
+| Without a zone | **2,987** | 678 | 479 |
+| Without a metastore quorum | 178 | 200 | 179 |
+| Worker CPU per refresh of 8 panels in the last 50 s, ms | **79** | **80** | **69** |
+| Rows scanned per new row in that time: large / small tenants | 12 / 4.1 | 19 / 1.0 | 15 / 1.0 |
+| Three uncached scans of about 450 million rows, s | 0.7-1.3 | 0.7-1.4 | 0.9-1.5 |
+| Slowest of 8 ID searches over 29 days, s | 0.19 | 0.32 | 0.70 |
+
+## Ingest beside release 0.1.0
+
+`ecccd351`, release 0.1.0 and `811dd5d` alternated three times on one VM, at 800,000 events/s. CPU is in seconds per million events, and single values are medians.
+
+| measure | this version | 0.1.0 | baseline |
+|---|---|---|---|
+| **CPU, each run** | **5.58, 5.22, 5.46** | 5.13, 5.33, 5.02 | 7.49, 7.81, 7.90 |
+| This version's CPU relative to it | | 1.09, 0.98, 1.09 | 0.74, 0.67, 0.69 |
+| Gateway | 2.21 | 2.31 | 3.76 |
+| Compactor | 1.07 | 1.01 | 1.24 |
+| Writer | 0.70 | 0.60 | 0.87 |
+| Queue | 0.57 | 0.57 | 1.07 |
+| Metastore, catalog and deduplicator | 0.46 | 0.26 | 0.43 |
+| Query worker | 0.24 | 0.17 | 0.23 |
+| Object store | 0.22 | 0.21 | 0.18 |
+| Ingest p50 / p99, ms | 25 / 40 | 17 / 31 | 17 / 32 |
+| Time until an event is visible, p99, s | 2.9 | 3.7 | 3.9 |
+| Panel p50 / p99, ms | 14 / 115 | 8 / 96 | 8 / 107 |
 
 ## Ingest
 

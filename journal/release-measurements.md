@@ -5,8 +5,9 @@
 
 | series | commit | steal in each round |
 |---|---|---|
-| Ingest, published | `ecccd351` | 52, 7, 17 |
-| The main job | `c4e3f66b` | 58, 196, 30 |
+| Ingest and the main job, published | `31e7c599` | 46, 7, 0 |
+| Ingest, [earlier](earlier-figures.md#ingest-beside-release-010) | `ecccd351` | 52, 7, 17 |
+| The main job, [earlier](earlier-figures.md#the-main-job) | `c4e3f66b` | 58, 196, 30 |
 | Incident queries | `c4e3f66b` | 2, 2, 64 |
 | Overload, with the baseline's ingest | `b6d352ad` | 85, 9, 1,227 |
 | Ingest on a busy host, and 40,000 tenants | `b6d352ad` | 703, 2,396, 353 |
@@ -26,10 +27,20 @@ The first series was repeated because of its steal, which changed one build's co
 | `--rate 300000 --shape kubernetes`, 15 s on 16 cores without queries | 14.5 | 20.5 | 13.4 |
 | `--rate 100000 --request-events 10`, likewise | 35.0 | 52.8 | 31.0 |
 
-In the second series, the median is 6% above that of `cda77a7`. The metadata roles add 0.20 s, writers 0.10 and query workers 0.07, and gateways save 0.10.
+In the second series (`ecccd351`), the median is 6% above that of `cda77a7`. The metadata roles add 0.20 s, writers 0.10 and query workers 0.07, and gateways save 0.10.
 The median ingest latency is 8 ms above that of both older builds, and the median panel latency 6 ms.
 
 ## The main job
+
+`31e7c599` ran it in the first two of the three rounds, for lack of time. No run was discarded. The cause of run 2's panel p99 of 1.3 s without a zone was not investigated.
+
+| measure | run 1 | run 2 |
+|---|---|---|
+| CPU seconds per million events, all roles | 31.9 | 31.6 |
+| Freshness p99 in the worst period with a quorum, s | 7.6 | 10.7 |
+| Workers' cores in the last five intervals of 10 s, at 14.4 refreshes/s | 2.46, 0.82, 0.35, 0.72, 0.58 | 1.31, 0.91, 0.28, 0.75, 0.52 |
+
+The earlier runs, of `c4e3f66b`:
 
 | measure | run 1 | run 2 | run 3 |
 |---|---|---|---|
