@@ -145,7 +145,7 @@ A smaller cluster has neither the queue's 74 MB/s per node nor six workers' link
 
 ## The third run
 
-Build `c1f04b3d`, on new machines of the same sizes, with 14 minutes of warm-up. [docs/scale.md](../docs/scale.md) has the results. **It passed 17 of 48 gates, and 12 of the 41 that the second run had, which passed 17.**
+Build `c1f04b3d`, on new machines of the same sizes, with 14 minutes of warm-up. [Its table](#the-third-runs-periods) is below. **It passed 17 of 48 gates, and 12 of the 41 that the second run had, which passed 17.**
 Four of the ingest misses were seen by one driver only. Freshness was worse than before. The load differed too: it had alert rules and an indexed history, and omitted the ungated `--searches 0.2`.
 
 ### Where the time goes
@@ -180,6 +180,25 @@ Four of the ingest misses were seen by one driver only. Freshness was worse than
 
 The full size was not run, since these misses remain.
 
+### The third run's periods
+
+Each p99 is that of the worst 10 s of the worst driver, and bold misses a gate.
+
+| period of 2 minutes | ingest p99, ms | refused attempts | freshness p99, s | alert delay p99, s | panels over 1 s, % | failed panels, % |
+|---|---|---|---|---|---|---|
+| Calm | **314** (98) | 0 | 29.7 | 3 | **6** | **0.8** |
+| A spike of 750,000 events/s, scans, and 27 of 75 writers killed or paused | 278 | 0 | **43** | 6 | **5** | **0.7** |
+| All query workers killed | 99 | 0 | 14 | 10 | **40 for 30 s, then 1.5** | **9, then 0.7** |
+| A zone cut off | **506** (212) | 0 | **61** | **33** | **11** | **0.7** |
+| Its return | **882** (105) | 0 | **102** | 25 | **9** | **0.7** |
+| No metastore quorum for the first minute | **5,758** | **30,000** | | | **7** | **0.7** |
+| After that | **5,807** (197) | 0 | **90** | **150** | **13** | **0.6** |
+
+A figure in parentheses is the worst of the other four drivers, where only one driver saw the miss. That driver's own machine was saturated in the last three periods.
+
+The spike was accepted at the first try, with a p99 of 88 ms. All three scans of 5.8 billion rows timed out, and so did 14 of 48 ID searches. An ID search made at most 390 reads.
+Eight panel answers lacked events that were over 30 s old, and reported that lag. Three drivers' last check of their dashboards timed out.
+
 ## The fourth run
 
 Release 0.3.0, `03c4b5ae`, on new machines of the same sizes, with drivers of 8 cores. It is one run. **Each of 6.3 billion events was stored once, and 16 of 48 gates passed.** One driver's host withheld half of its CPU
@@ -203,3 +222,63 @@ The query workers computed for 41% of the calm period, spent 24% in the system a
 
 The read window, the kept rows and the order of a tenant's queries have changed since, each measured on one machine or a few. Three earlier rounds passed on one machine and missed here.
 **Do the gates on reads now hold with 4,000 panels, six links and 28 minutes, and what do the workers wait for next?** Memory pressure and the largest tenants' rates need this size.
+
+## The fifth and sixth runs
+
+Each is one run on new machines, with the same command. The driver has three more gates, and also judges ingest in the second before a period. Each run stored all 6.3 billion events once. [docs/scale.md](../docs/scale.md) has the sixth's periods.
+
+| | `03c4b5ae` | fifth, `ddb09931` | sixth, `31e7c599` | gate |
+|---|---|---|---|---|
+| Gates passed | 16 of 48 | 21 of 51 | 16 of 51 | |
+| CPU withheld from the workers when calm, % | 6 | 23 | 7 | |
+| The lone scan, s | 21 | 10.3-11.6 | 7.2-7.9 | 10 |
+| The workers' bytes meanwhile, over those that it needs | 2.4 | 1.5 | 1.65 | |
+| Three scans beside the dashboards, s | timeouts | 30, 85, 109 | 13, 30, 42 | 60 |
+| The slowest ID search, s | a timeout | 6.5 | 1.05 | 5 |
+| The last dashboard's first load, s | over 1,680 | 1,584 | **1,060** | 900 |
+| Rows per new row that panels report when calm | 43 | 12.7 | 7.0 | 10 |
+| Panel p99 when calm, s | 0.9-3.3 | 2.6 | **1.3** | 1 |
+| The worst freshness; delay of alerts, s | 120; 280 | 120; 121 | **120; 240** | 30 |
+| Listings a second, in the first 14 minutes | 170-370 | 13-41 | 40 | |
+
+The fifth run found three things:
+
+- **One slow worker paced every fill.** Its host withheld half of its CPU, and the others were up to 45% idle. [Tasks now follow the backlog](scan-speed.md#one-slow-worker-held-up-all-fills).
+- **Wrong counts** in five tenants' panels, from [a defect of the new kept rows](bugs/widened-leaves-lose-kept-rows.md) by their signature. The sixth run had none.
+- [A crash of a worker](bugs/worker-crashes-as-a-task-ends.md).
+
+### Where the time goes in the sixth
+
+| phase | half | 90% | the last | limit |
+|---|---|---|---|---|
+| First load, s until a dashboard has no panel over 1 s, by driver | 28-115 | 544-633 | 1,060, until its first answer | 305: 72 billion events of 11 B at 2.6 GB/s |
+| New workers: the same | 0 | 0-27 | 91 to over 120 | |
+| A panel, typical and slowest 1%, calm | 120-190 ms | | 0.9-1.3 s in the worst 10 s | about 25 and 100 ms |
+| The lone scan | | | 7.4 s | 2.0 s for its 5.2 GB. Its 43 CPU-s in slots need 1.4 s |
+
+| % of the time | computing | system, mostly sending | disk | idle | withheld |
+|---|---|---|---|---|---|
+| Query workers, first load up to the 90% | 54 | 26 | 0 | 11 | 9 |
+| Query workers, calm | 37 | 19 | 0 | 38 | 7 |
+| Gateways, calm | 27 | 15 | 0 | 46 | 12 |
+| Queue | 14 | 28 | 3 | 32 | 24 |
+| Writers and compactors | 41 | 17 | 0 | 27 | 16 |
+| Metastores, catalogs and deduplicators | 21 | 19 | 1 | 50 | 10 |
+| Object stores | 7 | 17 | 3 | 60 | 13 |
+
+### What stands in the way
+
+**The workers no longer wait, so they need less to do.** In the first load they scanned 93-127 million rows a second and read 1.0-1.3 GB/s. Their processes took 18 of the 30 cores, and the tunnels 6. The last dashboards have the most rows.
+
+| millions of rows a second, counted for each panel, for about 8 million new ones | commits | gaps | divisions | fills |
+|---|---|---|---|---|
+| First load | 6-12 | 2-6 | 35-66 | 144-315 |
+| Calm | 9.5 | 2.3 | 43 | 185 |
+| The last 6 minutes | 13-29 | 6-21 | **105-124** | 6-16 |
+
+- **Divisions are the largest waste.** They are a fifth of the first load's rows, and after the workers' loss they kept the workers saturated to the end. In the fifth run they were 10-63 million. So the gate of 10 rows per new row is missed after 25 minutes, with 19.
+  The cause is not traced. Fallback coordinators now divide too, and the files of kept rows had not stopped growing in the fifth run. Those are the first two things to check.
+- **Freshness after the zone's return** reached 120 s, and panels reported lags of up to 165 s, so commits were late and not only queries. The hosts withheld 23% and 40% from two of the three writers' machines, which were 9-16% idle while the third was 45% idle. Placement ignores machines.
+- **Ingest without the zone** had a p99 of 8.5 s with refusals for every driver, and 5.2 s in the fifth run. It is not traced. In the fifth run, the controller's machine was 8% idle while it replaced 195 partitions and moved the claims.
+- On one machine, with 75 writers and 60,000 events/s, the same replacement took 1.3 s and missed no gate on ingest or freshness. There the zone's loss held panels for 3.2 s, probably for the metastore's election.
+- The lone scan's workers used 108 CPU-s for the 43 in slots, and it made 85,000 requests.

@@ -106,7 +106,7 @@ The same runs had short versions of `zorvane bench --queries`, each on 8 cores, 
 | `reference` | 18.5; 10.6 | **21.1**; 11.5 | 94; 148 | **109; 171** |
 | `reference`, `wide-sparse` | 12.6; 9.7 | **19.3**; 13.9 | 55; 130 | 55; 132 |
 
-**The bold figures were worse in all three runs, and their cause is not traced.** A cold query of a few million rows fills the smallest window, and so probably gets the smaller gaps. The `wide-sparse` figure did not repeat with 40 warm runs on a shared machine: 10.3 and 13.1 ms before, 12.5 and 9.8 after. Over fresh files the ranges overlapped. `operators` did not end within the time allowed, in either build.
+**The bold figures were worse in all three runs, and their cause is not traced.** A cold query of a few million rows fills the smallest window, and so probably gets the smaller gaps. The `wide-sparse` figure did not repeat with 40 warm runs on a shared machine: 10.3 and 13.1 ms before, 12.5 and 9.8 after. Nor did those of `reference` in two runs of each build on a shared machine, with 15 warm runs: 10.1-10.4 ms of CPU and 138-146 ms cold before, and 9.4-12.5 and 141 after. Over fresh files the ranges overlapped. `operators` did not end within the time allowed, in either build.
 
 ## What stands in the way
 

@@ -3,7 +3,7 @@
 Dashboards now recover from a first load and from new workers; before, they never did. The first load is what remains: it takes about seven times the
 limit or more, and **no run passed every gate**.
 
-[A later run on many machines](quarter-size.md#where-the-time-goes) has the table for a quarter of the full size.
+[A later run on many machines](quarter-size.md#where-the-time-goes-in-the-sixth) has the table for a quarter of the full size.
 
 ## Method
 
