@@ -268,7 +268,7 @@ The fifth run found three things:
 
 ### What stands in the way
 
-**The workers no longer wait, so they need less to do.** In the first load they scanned 93-127 million rows a second and read 1.0-1.3 GB/s. Their processes took 18 of the 30 cores, and the tunnels 6. The last dashboards have the most rows.
+**The workers no longer wait, so they need less to do.** In the first load they scanned 93-127 million rows a second and read 1.0-1.3 GB/s. Their processes took 18 of the 30 cores, and 6 more were busy, mostly with the tunnels. The last dashboards have the most rows.
 
 | millions of rows a second, counted for each panel, for about 8 million new ones | commits | gaps | divisions | fills |
 |---|---|---|---|---|
