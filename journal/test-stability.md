@@ -216,3 +216,9 @@ Each failed once in CI, and repeated with 48 copies on 32 cores.
 | The same, 2 of 96 with 32 copies on 4 busy cores | A read got 503 `document_key_unavailable`. By reading, the catalog marks its key as stale if the metastore takes 100 ms | The test repeats that read. 0 of 288 |
 | `TestDemoRestartAddsNoHistory`, once | It read "7,000 events so far", which the page shows while the query runs | It waits for the final count |
 | `TestCopiesOfAPackThatOnlyABackupNamesAreCounted`, 3 and 12 of 100 | It verifies another store than the controller's, which lacked the usage object if the controller had written one by then | It stops the controller, and copies its objects. 0 of 400 |
+
+## A crash of the race detector
+
+`TestSimulationDetectsEachMissingSafeguard` ended a CI run with SIGSEGV inside the race detector, while `synctest.Run` ran timers. It repeated in 2 of 28 runs. In Go 1.26, `unlockAndRun` uses one detector context for all timers
+of a bubble, and a goroutine that waits on a timer's channel also calls it, so two threads can use that context at once. That cause is from reading the runtime. Both simulations of sealing now run on one processor, with the same seeds and checks.
+Other tests that use `synctest` under the detector have the same exposure, and have not shown it.

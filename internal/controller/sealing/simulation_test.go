@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -392,7 +393,7 @@ func simulate(t *testing.T, seed uint64, defect defect, coverage map[string]int)
 }
 
 func TestSealingSurvivesCrashesCompetingControllersAndRestores(t *testing.T) {
-	t.Parallel()
+	useOneProcessor(t)
 	coverage := map[string]int{}
 	for seed := range *seedCount {
 		require.NoError(t, simulate(t, seed, noDefect, coverage), "seed %d", seed)
@@ -402,7 +403,7 @@ func TestSealingSurvivesCrashesCompetingControllersAndRestores(t *testing.T) {
 }
 
 func TestSimulationDetectsEachMissingSafeguard(t *testing.T) {
-	t.Parallel()
+	useOneProcessor(t)
 	for _, defect := range []defect{noLeaseComparison, noOriginalRevision, noCompletenessCheck, noBackupRecords} {
 		t.Run(string(defect), func(t *testing.T) {
 			t.Parallel()
@@ -415,4 +416,11 @@ func TestSimulationDetectsEachMissingSafeguard(t *testing.T) {
 			t.Fatal("no seed found a violation")
 		})
 	}
+}
+
+// useOneProcessor sets GOMAXPROCS to 1 for t, which must not be parallel. Go 1.26 gives all timers of a synctest bubble one context
+// of the race detector, which can crash if two threads run them at once.
+func useOneProcessor(t *testing.T) {
+	previous := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(previous) })
 }
