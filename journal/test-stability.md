@@ -222,3 +222,7 @@ Each failed once in CI, and repeated with 48 copies on 32 cores.
 `TestSimulationDetectsEachMissingSafeguard` ended a CI run with SIGSEGV inside the race detector, while `synctest.Run` ran timers. It repeated in 2 of 28 runs. In Go 1.26, `unlockAndRun` uses one detector context for all timers
 of a bubble, and a goroutine that waits on a timer's channel also calls it, so two threads can use that context at once. That cause is from reading the runtime. Both simulations of sealing now run on one processor, with the same seeds and checks.
 Other tests that use `synctest` under the detector have the same exposure, and have not shown it.
+
+## A forgotten exit status
+
+One CI run ended after its builds, none of which had failed, with `wait: pid 23354 is not a child of this shell` for two of them. Probably later commands had reused both process IDs, which was not confirmed. Each concurrent command now records its success in a file.
